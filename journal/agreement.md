@@ -53,8 +53,8 @@ Only its successor records a block's result, so after every stop of all voters o
 
 | Option | Result |
 |---|---|
-| Sync the agreed hash before publishing | Closes the gap, but adds a sync to every direct write, and makes a leader wait for its own disk. Not built. |
-| **Sync it just after publishing, on another thread** | Chosen. The gap shrinks from a block to one sync. A replay with another result is a divergence, so the node reports no digest. |
+| Sync the agreed hash before publishing | Closes the gap. Built later, on three voters: see [bug 96](bug-96-result-precedes-its-hash.md). |
+| Sync it just after publishing, on another thread | Chosen first. The gap shrinks from a block to one sync. A replay with another result is a divergence, so the node reports no digest. |
 
 Its test kills all voters after a block, and injects the same divergence into that block's replay on each. Without the record the chain continued on the wrong state.
 

@@ -1,14 +1,16 @@
 //! Finds the digest that three voters have computed for an entry, and repairs a node with another.
 //!
 //! Every node reports the last entry that its application has executed to the leader, which counts
-//! the reports and announces the result. Both are facts about a log position, so they stay true
-//! whoever leads, and neither is stored. See `journal/agreement.md`.
+//! the reports and announces a match. The voters sync the matched digest and report that, and the
+//! leader then announces the agreement. All are facts about a log position, so they stay true
+//! whoever leads. See `journal/agreement.md`.
 
 use std::time::Duration;
 
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{NodeIndex, Time};
 
+use crate::digest_records::DigestRecords;
 use crate::local::{LocalNode, QUORUM, is_voter};
 use crate::peers::Peers;
 use crate::{AgreedDigest, Body, Event, Execution, LogPosition};
@@ -30,7 +32,10 @@ const DIVERGED_CAMPAIGN_DELAY: Duration = Duration::from_secs(3);
 pub(crate) struct Agreement {
     /// `None` until the application has handled an entry since its state was loaded.
     execution: Option<Execution>,
+    /// The last digest that three voters have computed, and the last that three have synced.
+    matched: Option<AgreedDigest>,
     agreed: Option<AgreedDigest>,
+    records: DigestRecords,
     /// When this leader's dispute began.
     dispute_time: Option<Time>,
     disputed_until: Time,
@@ -46,6 +51,10 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
+    pub(crate) fn new(recorded_digests: &[AgreedDigest]) -> Self {
+        Self { records: DigestRecords::new(recorded_digests), ..Self::default() }
+    }
+
     pub(crate) fn is_diverged(&self) -> bool {
         self.is_diverged
     }
@@ -58,6 +67,26 @@ impl Agreement {
 
     fn get_agreed_position(&self) -> LogPosition {
         self.agreed.map(|agreed| agreed.position).unwrap_or_default()
+    }
+
+    fn get_matched_position(&self) -> LogPosition {
+        self.matched.map(|matched| matched.position).unwrap_or_default()
+    }
+
+    /// Starts to sync the matched digest if this voter has computed it too.
+    pub(crate) fn request_record(&mut self, local: &mut LocalNode) {
+        if let Some(matched @ AgreedDigest { position, digest }) = self.matched
+            && is_voter(local.config.node)
+            && self.execution == Some(Execution { position, digest: Some(digest) })
+        {
+            self.records.request_record(local, matched);
+        }
+    }
+
+    pub(crate) fn complete_record(&mut self, local: &mut LocalNode, peers: &Peers) {
+        self.records.complete_write();
+        self.send_report(local);
+        self.count_reports(local, peers);
     }
 
     pub(crate) fn record_execution(
@@ -75,7 +104,8 @@ impl Agreement {
         if let Some(execution) = self.execution
             && let Some(leader) = local.get_leader().filter(|_| !local.is_leader())
         {
-            local.send(leader, Body::Executed { execution, agreed: self.get_agreed_position() });
+            let (recorded, agreed) = (self.records.synced, self.get_agreed_position());
+            local.send(leader, Body::Executed { execution, recorded, agreed });
         }
     }
 
@@ -86,40 +116,61 @@ impl Agreement {
         peers: &mut Peers,
         from: NodeIndex,
         execution: Execution,
+        recorded: Option<AgreedDigest>,
         known_position: LogPosition,
     ) {
-        peers.record_execution(from, execution);
-        match self.agreed.filter(|agreed| agreed.position >= execution.position) {
-            Some(agreed) if known_position < agreed.position => {
+        peers.record_execution(from, execution, recorded);
+        // The sender may have missed an announcement.
+        if let Some(agreed) = self.agreed.filter(|agreed| agreed.position >= execution.position) {
+            if known_position < agreed.position {
                 local.send(from, Body::Agreed(agreed));
             }
-            Some(_) => {}
-            None => self.count_reports(local, peers),
+        } else if let Some(matched) = self.matched.filter(|it| it.position >= execution.position)
+            && recorded != Some(matched)
+            && is_voter(from)
+        {
+            local.send(from, Body::Matched(matched));
         }
+        self.count_reports(local, peers);
     }
 
-    /// Returns the voters' digests of entries after the agreed one.
+    /// Returns the voters' digests of entries after the matched one.
     fn list_reports(&self, local: &LocalNode, peers: &Peers) -> Vec<AgreedDigest> {
         let voters = peers.peers.iter().filter(|(node, _)| is_voter(**node));
         (voters.filter_map(|(_, peer)| peer.execution).chain(self.execution))
-            .filter(|it| local.is_leader() && it.position > self.get_agreed_position())
+            .filter(|it| local.is_leader() && it.position > self.get_matched_position())
             .filter_map(|it| Some(AgreedDigest { position: it.position, digest: it.digest? }))
             .collect()
     }
 
     fn count_reports(&mut self, local: &mut LocalNode, peers: &Peers) {
-        let reports = self.list_reports(local, peers);
-        let count_equal = |report| reports.iter().filter(|other| *other == report).count();
-        if let Some(&agreed) = reports.iter().find(|report| count_equal(*report) >= QUORUM) {
+        if let Some(matched) = find_majority(&self.list_reports(local, peers)) {
+            local.send_to_voters(&Body::Matched(matched));
+            self.handle_matched(local, matched);
+        }
+        let voters = peers.peers.iter().filter(|(node, _)| is_voter(**node));
+        let records: Vec<_> =
+            (voters.filter_map(|(_, peer)| peer.recorded).chain(self.records.synced))
+                .filter(|it| local.is_leader() && it.position > self.get_agreed_position())
+                .collect();
+        if let Some(agreed) = find_majority(&records) {
             peers.peers.keys().for_each(|&node| local.send(node, Body::Agreed(agreed)));
             self.handle_agreed(local, agreed);
         }
     }
 
+    pub(crate) fn handle_matched(&mut self, local: &mut LocalNode, matched: AgreedDigest) {
+        if matched.position > self.get_matched_position() {
+            self.matched = Some(matched);
+            (self.dispute_time, self.disputed_until) = (None, Time::ZERO);
+            local.deliver(Event::Matched(matched));
+        }
+    }
+
     pub(crate) fn handle_agreed(&mut self, local: &mut LocalNode, agreed: AgreedDigest) {
+        self.handle_matched(local, agreed);
         if agreed.position > self.get_agreed_position() {
             self.agreed = Some(agreed);
-            (self.dispute_time, self.disputed_until) = (None, Time::ZERO);
             local.deliver(Event::Agreed(agreed));
         }
     }
@@ -191,4 +242,10 @@ impl Agreement {
             self.next_fetch_time = local.now + MIN_REPAIR_INTERVAL;
         }
     }
+}
+
+/// `digests` has at most one item of each voter.
+fn find_majority(digests: &[AgreedDigest]) -> Option<AgreedDigest> {
+    let count_equal = |digest| digests.iter().filter(|other| **other == digest).count();
+    digests.iter().copied().find(|digest| count_equal(*digest) >= QUORUM)
 }

@@ -7,6 +7,7 @@
 mod agreement;
 mod commit_delay;
 mod delivery;
+mod digest_records;
 mod election;
 mod local;
 mod log;
@@ -21,6 +22,7 @@ mod routes;
 mod types;
 mod writes;
 
+pub use digest_records::MAX_RECORDED_DIGESTS;
 pub use memory_disk::MemoryDisk;
 pub use message::{Body, Message, RaftKind, RaftMessage};
 pub use node::Consensus;

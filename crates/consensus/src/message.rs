@@ -69,9 +69,11 @@ pub enum Body {
         term: Term,
         round: u64,
     },
-    /// To the leader: the application's last entry, and the position of the last `Agreed` received.
+    /// To the leader: the application's last entry, the last digest that the sender has synced, and
+    /// the position of the last `Agreed` received.
     Executed {
         execution: Execution,
+        recorded: Option<AgreedDigest>,
         agreed: LogPosition,
     },
     /// Replaces `PollAnswer` while the sender knows that it has lost data.
@@ -83,7 +85,9 @@ pub enum Body {
     },
     /// Between the applications of two nodes.
     Forwarded(Bytes),
-    /// From the leader.
+    /// From the leader: three voters have computed this digest, and each that has should sync it.
+    Matched(AgreedDigest),
+    /// From the leader: three voters have synced this digest.
     Agreed(AgreedDigest),
     /// From the leader's application, about the entry that it will propose next.
     Preview(Bytes),

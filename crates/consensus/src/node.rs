@@ -73,6 +73,7 @@ impl Consensus {
             commit: stored.hard_state.commit_index.clamp(first.index, last.index),
             ..Default::default()
         });
+        let agreement = Agreement::new(&config.recorded_digests);
         let mut consensus = Self {
             local: LocalNode {
                 config,
@@ -91,7 +92,7 @@ impl Consensus {
             writes: Writes::new(stored),
             delivery: Delivery::new(first.index),
             reads: Reads::default(),
-            agreement: Agreement::default(),
+            agreement,
             pending_loads: BTreeSet::new(),
             is_fetching_snapshot: false,
         };
@@ -189,10 +190,11 @@ impl Consensus {
             Body::ConfirmResponse { term, round } => {
                 self.reads.handle_confirmation(&mut self.local, from, term, round)
             }
-            Body::Executed { execution, agreed } => {
+            Body::Executed { execution, recorded, agreed } => {
                 let Self { local, peers, agreement, .. } = self;
-                agreement.handle_report(local, peers, from, execution, agreed);
+                agreement.handle_report(local, peers, from, execution, recorded, agreed);
             }
+            Body::Matched(matched) => self.agreement.handle_matched(&mut self.local, matched),
             Body::Agreed(agreed) => self.agreement.handle_agreed(&mut self.local, agreed),
             Body::Forwarded(data) => {
                 self.delivery.deliver_message(&mut self.local, Event::Forwarded { from, data })
@@ -401,6 +403,13 @@ impl Consensus {
         self.emit_actions();
     }
 
+    /// Answers `Action::RecordDigests`.
+    pub fn handle_digests_recorded(&mut self, now: Time) {
+        self.local.now = now;
+        self.agreement.complete_record(&mut self.local, &self.peers);
+        self.emit_actions();
+    }
+
     /// Reports that the application has handled one more `Event::Appended`. `digest` covers the
     /// results of that entry and of all earlier ones. It is `None` after a divergence.
     pub fn handle_delivered(&mut self, digest: Option<StateHash>) {
@@ -428,6 +437,7 @@ impl Consensus {
         self.flush_raft_messages();
         self.recovery.observe_log(self.local.raft.store().get_last_position());
         self.peers.answer_barriers(&mut self.local);
+        self.agreement.request_record(&mut self.local);
         self.reads.advance_reads(&mut self.local);
         self.delivery.deliver_events(&mut self.local, self.recovery.completion_index);
         while let Some((first, last)) = self.local.raft.mut_store().pop_cache_miss() {

@@ -10,7 +10,9 @@ use raft::{Progress, StateRole};
 
 use crate::local::{LocalNode, QUORUM, is_voter};
 use crate::message::to_raft_id;
-use crate::{Body, Execution, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term};
+use crate::{
+    AgreedDigest, Body, Execution, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term,
+};
 
 pub(crate) const MAX_INFLIGHT_APPENDS: usize = 8;
 /// raft-rs repeats an unanswered append after every heartbeat, which is too often for megabytes.
@@ -33,6 +35,8 @@ pub(crate) struct Peer {
     awaits_barrier: bool,
     /// The report with the greatest position.
     pub(crate) execution: Option<Execution>,
+    /// The synced digest with the greatest position.
+    pub(crate) recorded: Option<AgreedDigest>,
     pub(crate) held_response: Option<RaftMessage>,
 }
 
@@ -66,6 +70,7 @@ impl Peers {
             barrier: None,
             awaits_barrier: false,
             execution: None,
+            recorded: None,
             held_response: None,
         };
         if self.peers.insert(node, peer).is_some() {
@@ -73,12 +78,17 @@ impl Peers {
         }
     }
 
-    pub(crate) fn record_execution(&mut self, from: NodeIndex, execution: Execution) {
-        if let Some(peer) = self.peers.get_mut(&from)
-            && peer.execution.is_none_or(|previous| previous.position <= execution.position)
-        {
+    pub(crate) fn record_execution(
+        &mut self,
+        from: NodeIndex,
+        execution: Execution,
+        recorded: Option<AgreedDigest>,
+    ) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        if peer.execution.is_none_or(|previous| previous.position <= execution.position) {
             peer.execution = Some(execution);
         }
+        peer.recorded = peer.recorded.into_iter().chain(recorded).max_by_key(|it| it.position);
     }
 
     pub(crate) fn is_responsive(&self, local: &LocalNode, node: NodeIndex) -> bool {

@@ -65,6 +65,8 @@ pub struct Config {
     pub required_poll_answers: usize,
     /// Something outside the log shows that an entry has committed. Corruption alone does not.
     pub has_chain_started: bool,
+    /// What an earlier process stored for `Action::RecordDigests`.
+    pub recorded_digests: Vec<AgreedDigest>,
     /// Synced entries beyond this size leave memory, and `Action::Load` reads them back.
     pub cache_bytes: u64,
     /// Entries before the restart point are kept for lagging peers until the log has this size.
@@ -82,6 +84,7 @@ impl Config {
             required_poll_answers: VOTER_COUNT - 1,
             cache_bytes: 64 << 20,
             has_chain_started: false,
+            recorded_digests: Vec::new(),
             retained_log_bytes: 1 << 30,
             min_snapshot_interval_bytes: 256 << 20,
         }
@@ -147,6 +150,9 @@ pub enum Action {
     Send { to: NodeIndex, message: Message },
     /// Call `handle_persisted` once this write and all earlier ones are synced.
     Write(LogWrite),
+    /// Replace the recorded digests with these, and call `handle_digests_recorded` once they are
+    /// synced. After a restart, the application treats each like that of an `Event::Matched`.
+    RecordDigests(Vec<AgreedDigest>),
     /// Read the synced entries `first..=last`, and call `handle_loaded` with those that exist.
     Load { first: LogIndex, last: LogIndex },
     /// Copy and sync a snapshot of `from`, and call `handle_snapshot_fetched`.
@@ -169,6 +175,8 @@ pub enum Event {
     Committed { index: LogIndex },
     /// Its position increases, and may be that of an entry that has not been delivered. An
     /// application that has another digest there calls `Consensus::handle_divergence`.
+    Matched(AgreedDigest),
+    /// Like `Matched`, but three voters have also synced the digest, so the result may be published.
     Agreed(AgreedDigest),
     /// Whether this node, as a leader, has lately found three digests of an entry but no three equal.
     Disputed(bool),

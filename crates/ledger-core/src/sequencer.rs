@@ -33,8 +33,10 @@ pub struct Sequencer {
     prefix: Option<BlockPrefix>,
     /// The latest one, which may be of an entry that this node has yet to execute.
     agreed: Option<AgreedDigest>,
-    /// What this node had published before its restart.
-    published: Option<AgreedDigest>,
+    /// The latest `Event::Matched`, and what this node had recorded before its restart. They reveal
+    /// a divergence, but confirm nothing, because fewer than three voters may have synced them.
+    matched: Option<AgreedDigest>,
+    recorded_digests: Vec<AgreedDigest>,
     is_disputed: bool,
     /// The height at which this node diverged, until it has published that height.
     diverged_height: Option<Height>,
@@ -60,7 +62,8 @@ impl Sequencer {
             unpublished: Some(Unpublished::default()),
             prefix: None,
             agreed: None,
-            published: None,
+            matched: None,
+            recorded_digests: Vec::new(),
             is_disputed: false,
             diverged_height: None,
             won_term: None,
@@ -74,10 +77,10 @@ impl Sequencer {
         }
     }
 
-    /// `published` is the last result that this node published before its restart. If the replay has
-    /// another, the node has diverged, and reports no digest that other voters could agree with.
-    pub fn expect_digest(&mut self, published: Option<AgreedDigest>) {
-        self.published = published;
+    /// `recorded_digests` are results that may have been published before this node's restart. If the
+    /// replay has another, the node has diverged, and reports no digest that others could agree with.
+    pub fn expect_digests(&mut self, recorded_digests: &[AgreedDigest]) {
+        self.recorded_digests = recorded_digests.to_vec();
     }
 
     /// Returns the argument of `Consensus::handle_delivered`.
@@ -111,6 +114,7 @@ impl Sequencer {
         match (event, &mut self.unpublished) {
             (Event::Following { leader }, _) => self.follow_leader(leader),
             (Event::Recovered, _) => self.is_log_recovered = true,
+            (Event::Matched(matched), _) => self.matched = Some(matched),
             (Event::Agreed(agreed), _) => self.agreed = Some(agreed),
             (Event::Disputed(is_disputed), _) => {
                 if is_disputed {
@@ -248,9 +252,12 @@ impl Sequencer {
 
     fn publish_entries(&mut self, now: Time) {
         let Some(unpublished) = &mut self.unpublished else { return };
-        let mut digests = [self.published, self.agreed].into_iter().flatten();
-        if let Err(divergence) = digests.try_for_each(|it| unpublished.check_agreed(&self.view, it))
-        {
+        let result = (self.recorded_digests.iter().chain(&self.matched))
+            .try_for_each(|it| unpublished.check_digest(&self.view, *it))
+            .and_then(|()| {
+                self.agreed.map_or(Ok(()), |it| unpublished.check_agreed(&self.view, it))
+            });
+        if let Err(divergence) = result {
             return self.handle_divergence(&divergence);
         }
         let entries: Vec<_> = std::iter::from_fn(|| unpublished.pop_entry()).collect();

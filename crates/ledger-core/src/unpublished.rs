@@ -57,10 +57,21 @@ impl Unpublished {
         self.entries.retain(|entry| entry.position.index < first_index);
     }
 
+    /// Returns `None` unless `position` is that of the view or of one of these entries.
+    fn count_entries_through(&self, view: &View, position: LogPosition) -> Option<usize> {
+        let positions = self.entries.iter().map(|entry| entry.position);
+        std::iter::once(view.position).chain(positions).position(|it| it == position)
+    }
+
+    /// Like `check_agreed`, but confirms nothing.
+    pub fn check_digest(&self, view: &View, expected: AgreedDigest) -> Result<(), Divergence> {
+        let entry_count = self.count_entries_through(view, expected.position);
+        entry_count.map_or(Ok(()), |count| self.compare_hash(view, count, expected.digest))
+    }
+
     /// Has no effect unless `agreed` is of the view's position or of one of these entries.
     pub fn check_agreed(&mut self, view: &View, agreed: AgreedDigest) -> Result<(), Divergence> {
-        let positions = self.entries.iter().map(|entry| entry.position);
-        match std::iter::once(view.position).chain(positions).position(|it| it == agreed.position) {
+        match self.count_entries_through(view, agreed.position) {
             Some(entry_count) => self.confirm_entries(view, entry_count, agreed.digest),
             None => Ok(()),
         }
@@ -71,8 +82,8 @@ impl Unpublished {
         self.confirm_entries(view, self.entries.len(), parent_hash)
     }
 
-    fn confirm_entries(
-        &mut self,
+    fn compare_hash(
+        &self,
         view: &View,
         entry_count: usize,
         agreed_hash: StateHash,
@@ -82,6 +93,16 @@ impl Unpublished {
         if own_hash != agreed_hash {
             return Err(Divergence { height: state.get_height(), own_hash, agreed_hash });
         }
+        Ok(())
+    }
+
+    fn confirm_entries(
+        &mut self,
+        view: &View,
+        entry_count: usize,
+        agreed_hash: StateHash,
+    ) -> Result<(), Divergence> {
+        self.compare_hash(view, entry_count, agreed_hash)?;
         self.entries.range_mut(..entry_count).for_each(|entry| entry.is_confirmed = true);
         self.is_view_confirmed = true;
         Ok(())

@@ -26,7 +26,7 @@ use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
-use crate::published_digest::DigestRecorder;
+use crate::published_digest::DigestFile;
 use crate::runtimes::Runtimes;
 use crate::sequencer_thread::{SequencerHandle, SequencerThread};
 use crate::start_marker::create_marker;
@@ -58,8 +58,9 @@ pub fn run_ledger(
         storage.expect_entries();
     }
     let mut sequencer = Sequencer::new(&config.name, config.index, position, state);
-    let recorder = DigestRecorder::open(&config.data_dir, first_state_hash, !storage.is_empty())?;
-    sequencer.expect_digest(recorder.get_record());
+    let (digest_file, recorded_digests) =
+        DigestFile::open(&config.data_dir, first_state_hash, !storage.is_empty())?;
+    sequencer.expect_digests(&recorded_digests);
 
     let core_count = thread::available_parallelism()?.get();
     let client_thread_count = (core_count / 4).clamp(2, 8);
@@ -77,12 +78,14 @@ pub fn run_ledger(
     let mut replication_config = configure_replication(&config, &genesis);
     replication_config.first_state_hash = first_state_hash;
     replication_config.consensus.has_chain_started = has_chain_started;
+    replication_config.consensus.recorded_digests = recorded_digests;
     if let Some(answer_count) = required_poll_answers {
         tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
         replication_config.consensus.required_poll_answers = answer_count;
     }
     let (view, views) = watch::channel(sequencer.get_view().clone());
-    let application = SequencerHandle { inputs: input_sender.clone(), views };
+    let application =
+        SequencerHandle { inputs: input_sender.clone(), views, digest_file: Arc::new(digest_file) };
     let replication = Replication::start(replication_config, storage, application)?;
     let (validator, validator_inputs) = Validator::new();
     let mut registry = Registry::default();
@@ -104,7 +107,7 @@ pub fn run_ledger(
     }));
 
     let (failure_sender, failure) = oneshot::channel();
-    let sequencer_thread = SequencerThread::new(node.clone(), sequencer, recorder, input_sender);
+    let sequencer_thread = SequencerThread::new(node.clone(), sequencer, input_sender);
     thread::Builder::new()
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;

@@ -13,13 +13,13 @@ use leasehold_ledger_state::State;
 use leasehold_os::read_clock;
 use leasehold_protocol::{StateHash, Time};
 use leasehold_replication::{
-    AgreedState, Application, SnapshotReader, StateSource, WrittenSnapshot,
+    AgreedState, Application, DigestWriter, SnapshotReader, StateSource, WrittenSnapshot,
 };
 use tokio::sync::watch;
 
 use crate::NodeHandle;
 use crate::disposal::Disposal;
-use crate::published_digest::DigestRecorder;
+use crate::published_digest::DigestFile;
 
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
@@ -39,6 +39,7 @@ pub(crate) enum Input {
 pub(crate) struct SequencerHandle {
     pub inputs: Sender<Input>,
     pub views: watch::Receiver<Arc<View>>,
+    pub digest_file: Arc<DigestFile>,
 }
 
 impl SequencerHandle {
@@ -67,6 +68,11 @@ impl Application for SequencerHandle {
         })
     }
 
+    fn create_digest_writer(&self) -> DigestWriter {
+        let file = self.digest_file.clone();
+        Box::new(move |digests| file.write_records(digests))
+    }
+
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
         let (sender, released) = crossbeam_channel::bounded(0);
         self.send_input(Input::ReleaseState(sender));
@@ -84,7 +90,6 @@ impl Application for SequencerHandle {
 pub(crate) struct SequencerThread {
     node: NodeHandle,
     sequencer: Sequencer,
-    recorder: DigestRecorder,
     input_sender: Sender<Input>,
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
@@ -96,16 +101,10 @@ pub(crate) struct SequencerThread {
 }
 
 impl SequencerThread {
-    pub fn new(
-        node: NodeHandle,
-        sequencer: Sequencer,
-        recorder: DigestRecorder,
-        input_sender: Sender<Input>,
-    ) -> Self {
+    pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
         Self {
             node,
             sequencer,
-            recorder,
             input_sender,
             snapshot_thread: None,
             written_snapshot: None,
@@ -243,7 +242,6 @@ impl SequencerThread {
     fn publish_view(&mut self, view: Arc<View>) -> Arc<View> {
         let height = view.get_height();
         let has_undecoded_models = view.state.has_undecoded_models();
-        self.recorder.record_view(&view);
         let previous = self.node.0.view.send_replace(view);
         if has_undecoded_models {
             self.node.0.validator.request_model_decoding();

@@ -16,7 +16,8 @@ mod storage;
 mod transport;
 
 pub use replication::{
-    AgreedState, Application, Replication, ReplicationConfig, StateSource, Unavailable,
+    AgreedState, Application, DigestWriter, Replication, ReplicationConfig, StateSource,
+    Unavailable,
 };
 pub use snapshot::{SnapshotReader, WrittenSnapshot};
 pub use storage::Storage;

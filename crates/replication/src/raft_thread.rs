@@ -12,8 +12,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    Action, Consensus, Entry, Event, LogIndex, LogWrite, Message, READ_BATCH_INTERVAL, ReadId,
-    Status, Term, WriteId,
+    Action, AgreedDigest, Consensus, Entry, Event, LogIndex, LogWrite, Message,
+    READ_BATCH_INTERVAL, ReadId, Status, Term, WriteId,
 };
 use leasehold_os::read_clock;
 use leasehold_protocol::{NodeIndex, StateHash, Time};
@@ -36,6 +36,7 @@ pub(crate) enum Input {
     /// `InputSender::reads` is no longer empty.
     Reads,
     Persisted(WriteId),
+    DigestsRecorded,
     Loaded(LogIndex, Vec<Entry>),
     Delivered(Option<StateHash>),
     Diverged,
@@ -88,6 +89,7 @@ pub(crate) struct RaftThread {
     pub(crate) transport: Arc<Transport>,
     pub(crate) status: Arc<Mutex<Status>>,
     pub(crate) writes: Sender<(LogWrite, Option<WrittenSnapshot>)>,
+    pub(crate) digest_writes: Sender<Vec<AgreedDigest>>,
     pub(crate) loads: Sender<(LogIndex, LogIndex)>,
     pub(crate) deliveries: Sender<Delivery>,
     pub(crate) has_new_reads: bool,
@@ -162,6 +164,7 @@ impl RaftThread {
             Input::Preview(data) => consensus.send_preview(&data),
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),
+            Input::DigestsRecorded => consensus.handle_digests_recorded(now),
             Input::Loaded(first, entries) => consensus.handle_loaded(now, first, entries),
             Input::Delivered(digest) => consensus.handle_delivered(digest),
             Input::Diverged => consensus.handle_divergence(now),
@@ -205,6 +208,7 @@ impl RaftThread {
                 );
                 drop(self.writes.send((write, snapshot)));
             }
+            Action::RecordDigests(digests) => _ = self.digest_writes.send(digests),
             Action::Load { first, last } => _ = self.loads.send((first, last)),
             Action::FetchSnapshot { from, kind } => self.transport.spawn_snapshot_fetch(from, kind),
             Action::ReadReady { id, index } => {

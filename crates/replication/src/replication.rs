@@ -7,7 +7,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_consensus::{Config, Consensus, Event, LogIndex, LogPosition, Status, Term};
+use leasehold_consensus::{
+    AgreedDigest, Config, Consensus, Event, LogIndex, LogPosition, Status, Term,
+};
 use leasehold_net::{Connector, Listener, NodeIdentity, PEER_LIMITS, TlsFiles};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::VOTER_COUNT;
@@ -60,6 +62,9 @@ type WriteState = dyn FnOnce(&mut dyn Write) -> io::Result<()>;
 /// Returns a state for a divergent peer, unless this node has none that three voters have confirmed.
 pub type StateSource = Box<dyn Fn() -> Option<AgreedState> + Send + Sync>;
 
+/// Performs `Action::RecordDigests`, and returns after the sync. An error stops the node.
+pub type DigestWriter = Box<dyn Fn(&[AgreedDigest]) -> io::Result<()> + Send>;
+
 /// Called in order on one thread. A call may block, which delays only later deliveries.
 pub trait Application: Send + 'static {
     /// After `Event::Appended`, returns the argument of `Consensus::handle_delivered`.
@@ -67,6 +72,10 @@ pub trait Application: Send + 'static {
     /// Is called once. The result is used on other threads.
     fn create_state_source(&self) -> StateSource {
         Box::new(|| None)
+    }
+    /// Is called once. The result runs on its own thread, so that it syncs beside the log.
+    fn create_digest_writer(&self) -> DigestWriter {
+        Box::new(|_| Ok(()))
     }
     /// Replaces the whole state, uncommitted entries included.
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()>;
@@ -99,6 +108,7 @@ impl Replication {
         let (transport, runtimes) =
             start_transport(&config, &storage, &inputs, application.create_state_source())?;
         let (writes, write_receiver) = mpsc::channel();
+        let (digest_writes, digest_receiver) = mpsc::channel();
         let (loads, load_receiver) = mpsc::channel();
         let (deliveries, delivery_receiver) = mpsc::channel();
         let stored = storage.get_stored_state();
@@ -113,6 +123,7 @@ impl Replication {
             transport,
             status: replication.status.clone(),
             writes,
+            digest_writes,
             loads,
             deliveries,
             has_new_reads: false,
@@ -124,6 +135,12 @@ impl Replication {
         let log_reader = storage.reader.clone();
         replication.spawn_thread("log-reader", move |inputs| {
             run_loader(&log_reader, &load_receiver, inputs)
+        })?;
+        let write_digests = application.create_digest_writer();
+        replication.spawn_thread("digest-writer", move |inputs| {
+            digest_receiver.iter().try_for_each(|digests| {
+                write_digests(&digests).map(|()| inputs.send(Input::DigestsRecorded))
+            })
         })?;
         replication.spawn_thread("delivery", move |inputs| {
             run_delivery(application, &delivery_receiver, inputs);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use leasehold_consensus::{
-    Action, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk, Message, ReadId,
-    SnapshotKind, SnapshotMetadata,
+    Action, AgreedDigest, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk,
+    Message, ReadId, SnapshotKind, SnapshotMetadata,
 };
 use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
@@ -48,11 +48,13 @@ impl SnapshotFile {
 pub struct Disk {
     pub log: MemoryDisk,
     pub snapshot: Option<SnapshotFile>,
+    digests: Vec<AgreedDigest>,
 }
 
 pub enum NodeTask {
     /// This many of the unsynced writes are now synced.
     Sync(usize),
+    RecordDigests(Vec<AgreedDigest>),
     Load(LogIndex, LogIndex),
     Deliver,
     WriteSnapshot(SnapshotFile),
@@ -98,6 +100,7 @@ impl LedgerNode {
             cache_bytes: [0, 20_000, 1 << 20][context.rng.random_range(0..3)],
             retained_log_bytes: [0, 0, 1 << 20][context.rng.random_range(0..3)],
             min_snapshot_interval_bytes: context.rng.random_range(10_000..150_000),
+            recorded_digests: disk.digests.clone(),
             ..Config::new(node, incarnation)
         };
         let (position, state) = match &disk.snapshot {
@@ -108,11 +111,13 @@ impl LedgerNode {
             None => (LogPosition::default(), context.checker.get_state_at(Height(0)).clone()),
         };
         context.checker.record_start(process, position);
+        let mut sequencer = Sequencer::new(&format!("ledger-{process}"), node, position, state);
+        sequencer.expect_digests(&disk.digests);
         Self {
             process,
             incarnation,
             consensus: Consensus::new(config, &disk.log.get_stored_state(), now),
-            sequencer: Sequencer::new(&format!("ledger-{process}"), node, position, state),
+            sequencer,
             disk,
             sessions: BTreeMap::new(),
             unsynced_writes: VecDeque::new(),
@@ -260,6 +265,11 @@ impl LedgerNode {
                 self.schedule_sync(context);
                 self.consensus.handle_persisted(now, id);
             }
+            NodeTask::RecordDigests(digests) => {
+                context.checker.record_digests(self.process, &digests);
+                self.disk.digests = digests;
+                self.consensus.handle_digests_recorded(now);
+            }
             NodeTask::Load(first, last) => {
                 self.consensus.handle_loaded(now, first, self.disk.log.read_entries(first, last));
             }
@@ -298,7 +308,7 @@ impl LedgerNode {
                 let is_entry = matches!(event, Event::Appended(_));
                 match &event {
                     Event::Appended(_) | Event::Agreed(_) | Event::Preview(_) => {}
-                    Event::Committed { .. } | Event::Forwarded { .. } => {}
+                    Event::Matched(_) | Event::Committed { .. } | Event::Forwarded { .. } => {}
                     event => context.write_trace(self.process, format_args!("{event:?}")),
                 }
                 match event {
@@ -370,6 +380,7 @@ impl LedgerNode {
                 // Any other view has the genesis state or a released one, and serves nobody.
                 if view.is_recovered || view.position != LogPosition::default() {
                     context.trace_new_blocks(&view);
+                    context.checker.check_digest_synced(&view);
                     context.checker.check_view(context.now, &view, &mut context.counters);
                 }
                 let waiting = self.sessions.iter().filter(|(_, session)| session.needs_view());
@@ -430,6 +441,9 @@ impl LedgerNode {
                 if self.unsynced_writes.len() == 1 {
                     self.schedule_sync(context);
                 }
+            }
+            Action::RecordDigests(digests) => {
+                self.schedule_disk_task(context, NodeTask::RecordDigests(digests));
             }
             Action::Load { first, last } => {
                 context.increment_counter("ledger.log_loaded");

@@ -1,6 +1,6 @@
 //! The comparison of digests, and the repair of a divergent node.
 
-use leasehold_consensus::{Body, LogIndex, SnapshotMetadata};
+use leasehold_consensus::{Body, LogIndex, MAX_RECORDED_DIGESTS, SnapshotMetadata};
 use leasehold_protocol::NodeIndex;
 
 use crate::fixture::{ALL, Cluster};
@@ -30,6 +30,41 @@ fn every_node_learns_the_digest_of_three_voters_although_first_messages_are_lost
     for node in ALL.into_iter().chain([9]) {
         assert_eq!(get_agreed(&mut cluster, node), (index, 1));
     }
+}
+
+#[test]
+fn digest_is_agreed_only_when_three_voters_have_synced_it() {
+    let mut cluster = Cluster::start();
+    let [leader, first, second, ..] = cluster.sort_voters();
+    for (stalled, is_agreed) in [(leader, true), (first, true), (second, false)] {
+        cluster.get_node(stalled).is_digest_file_stalled = true;
+        let index = cluster.propose(leader, "entry");
+        cluster.run_for_seconds(1);
+        for node in ALL {
+            assert_eq!(get_agreed(&mut cluster, node).0 == index, is_agreed);
+            assert!(!cluster.get_node(node).is_disputed);
+        }
+    }
+}
+
+#[test]
+fn digest_of_an_uncommitted_entry_does_not_replace_that_of_a_committed_one() {
+    let mut cluster = Cluster::start();
+    let [leader, ..] = cluster.sort_voters();
+    let index = cluster.propose(leader, "committed");
+    ALL.into_iter().for_each(|node| cluster.get_node(node).is_disk_stalled = true);
+    (0..10).for_each(|_| _ = cluster.propose(leader, "unsynced"));
+    for node in ALL {
+        let digests = &cluster.get_node(node).recorded_digests;
+        let indexes: Vec<_> = digests.iter().map(|digest| digest.position.index).collect();
+        assert_eq!(indexes, Vec::from_iter(index..index + MAX_RECORDED_DIGESTS as u64));
+    }
+    // The full records have room again once the next term has committed an entry.
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    let leader = cluster.wait_for_leader(&ALL);
+    let index = cluster.propose(leader, "later");
+    cluster.run_for_seconds(1);
+    assert_eq!(get_agreed(&mut cluster, leader).0, index);
 }
 
 #[test]

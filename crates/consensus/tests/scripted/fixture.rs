@@ -26,10 +26,12 @@ pub struct Node {
     pub fetch_sources: Vec<NodeIndex>,
     pub consensus: Option<Consensus>,
     pub disk: MemoryDisk,
+    pub recorded_digests: Vec<AgreedDigest>,
     pub leading_term: Option<Term>,
     pub read_indexes: BTreeMap<ReadId, LogIndex>,
     /// Its writes stay unsynced, or its application handles nothing.
     pub is_disk_stalled: bool,
+    pub is_digest_file_stalled: bool,
     pub is_application_stalled: bool,
 }
 
@@ -70,8 +72,8 @@ impl Cluster {
     }
 
     pub fn stop_node(&mut self, node: NodeIndex) {
-        let disk = self.get_node(node).disk.clone();
-        self.nodes.insert(node, Node { disk, ..Node::default() });
+        let Node { disk, recorded_digests, .. } = std::mem::take(self.get_node(node));
+        self.nodes.insert(node, Node { disk, recorded_digests, ..Node::default() });
     }
 
     pub fn restart_node(&mut self, node: NodeIndex) {
@@ -81,6 +83,7 @@ impl Cluster {
         config.required_poll_answers =
             self.required_poll_answers.unwrap_or(config.required_poll_answers);
         config.has_chain_started = self.has_chain_started;
+        config.recorded_digests = self.get_node(node).recorded_digests.clone();
         let stored = self.get_node(node).disk.get_stored_state();
         self.get_node(node).consensus = Some(Consensus::new(config, &stored, self.now));
     }
@@ -174,6 +177,10 @@ impl Cluster {
                 Action::Write(write) if !node.is_disk_stalled => {
                     node.disk.apply_write(&write);
                     consensus.handle_persisted(self.now, write.id);
+                }
+                Action::RecordDigests(digests) if !node.is_digest_file_stalled => {
+                    node.recorded_digests = digests;
+                    consensus.handle_digests_recorded(self.now);
                 }
                 Action::Load { first, last } => {
                     consensus.handle_loaded(self.now, first, node.disk.read_entries(first, last));

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use leasehold_consensus::{Entry, Event, LogIndex, LogPosition, MemoryDisk, Term};
-use leasehold_ledger_core::BlockRecord;
+use leasehold_consensus::{AgreedDigest, Entry, Event, LogIndex, LogPosition, MemoryDisk, Term};
+use leasehold_ledger_core::{BlockRecord, View};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Block, Height, Time};
 
@@ -20,6 +20,8 @@ struct EntryHistory {
 #[derive(Default)]
 pub struct LogHistory {
     entries: BTreeMap<LogPosition, EntryHistory>,
+    /// For each state hash, a bit for each voter that has synced it.
+    digest_voters: BTreeMap<[u8; 16], u8>,
     committed_terms: BTreeMap<LogIndex, Term>,
     delivered_terms: [BTreeMap<LogIndex, Term>; LEDGER_NODES.end],
     /// For each node, what had committed when it started, and the greatest position it has had since.
@@ -77,6 +79,22 @@ impl Checker {
             let history = self.log.entries.get_mut(&entry.position).expect("it was appended");
             history.synced_voters |= 1 << process;
         }
+    }
+
+    pub fn record_digests(&mut self, voter: ProcessIndex, digests: &[AgreedDigest]) {
+        for AgreedDigest { digest, .. } in digests {
+            *self.log.digest_voters.entry(digest.0).or_default() |= 1 << voter;
+        }
+    }
+
+    pub fn check_digest_synced(&self, view: &View) {
+        let voters = self.log.digest_voters.get(&view.state.get_hash().0);
+        let synced_count = voters.map_or(0, |voters| voters.count_ones() as usize);
+        assert!(
+            !view.is_recovered || synced_count > VOTER_COUNT / 2,
+            "durability: height {} is published after {synced_count} voters synced its hash",
+            view.get_height()
+        );
     }
 
     pub fn record_start(&mut self, process: ProcessIndex, restart_point: LogPosition) {
