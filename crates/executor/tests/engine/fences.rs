@@ -70,6 +70,23 @@ fn keeps_the_slot_occupied_until_a_lost_fence_has_committed() {
 }
 
 #[test]
+fn completes_a_waiting_open_before_the_next_one_fences_it() {
+    let (mut fixture, assignment, _) = start_first_holder();
+    let connections = [2, 3].map(|holder_id| {
+        fixture.start_fencing_open(create_holder_open(assignment, holder_id, None))
+    });
+    fixture.run_blocks(8);
+    let [first, second] = connections.map(|connection| fixture.receive_responses(connection));
+    let is_displaced = |reason: &CloseReason| *reason == CloseReason::Error(Error::Displaced);
+    assert!(
+        matches!(&first[..], [ExecutorResponse::Opened { .. }, .., ExecutorResponse::Closed { reason, .. }]
+            if is_displaced(reason)),
+        "{first:?}"
+    );
+    assert!(matches!(second[..], [ExecutorResponse::Opened { .. }]), "{second:?}");
+}
+
+#[test]
 fn commits_a_pending_fence_after_a_failover() {
     let (mut cluster, assignment, _) = start_match(2);
     cluster.executors[PRIMARY].start_fencing_open(create_holder_open(assignment, 2, None));

@@ -6,7 +6,7 @@ use leasehold_protocol::wire::{
     CloseReason, ExecutorRequest, ExecutorResponse, MAX_CHANNELS, Open, Opened, SlotClaim,
     SlotGrant, append_value,
 };
-use leasehold_protocol::{Error, Height, LeaseId, Time, check_limit};
+use leasehold_protocol::{Error, Height, LeaseId, SlotIndex, Time, check_limit};
 
 use crate::engine::clients::authorization::Authorization;
 use crate::engine::clients::channel_output::Window;
@@ -208,6 +208,10 @@ impl Opening<'_> {
             return Ok(true);
         }
         if !slot.is_some_and(|slot| slot.is_continued_by(claim)) {
+            // Otherwise two holders that reopen when displaced could fence each other's opens for ever.
+            if !self.needs_vacancy && self.has_waiting_open(index, claim.slot) {
+                return Ok(false);
+            }
             // The open's own attempt stays unused, so that its retry continues this epoch.
             let attempt = claim.attempt.saturating_sub(1);
             self.take_slot(index, &SlotClaim { attempt, ..*claim })?;
@@ -227,12 +231,19 @@ impl Opening<'_> {
         Ok(is_committed)
     }
 
+    /// Every block retries a waiting open, for as long as its connection exists.
+    fn has_waiting_open(&self, index: DelegationIndex, slot: SlotIndex) -> bool {
+        let retry_height = self.delegations[index].waiting_slots.get(&slot);
+        retry_height.is_some_and(|&height| self.height <= height + 1)
+    }
+
     /// Claims the slot, and closes the channel that held it.
     fn take_slot(
         &mut self,
         index: DelegationIndex,
         claim: &SlotClaim,
     ) -> Result<(SlotPosition, SlotGrant), Error> {
+        let is_awaited = self.has_waiting_open(index, claim.slot);
         let delegation = &mut self.delegations[index];
         let previous = delegation.machine.find_slot(claim.slot).and_then(|position| {
             let is_holder = |address: &_| {
@@ -242,11 +253,6 @@ impl Opening<'_> {
             let address = delegation.channels.iter().copied().find(is_holder)?;
             Some((address, !slot.is_held_by(claim.holder_id)))
         });
-        // Every block retries a waiting open, for as long as its connection exists.
-        let is_awaited = delegation
-            .waiting_slots
-            .get(&claim.slot)
-            .is_some_and(|&height| self.height <= height + 1);
         let is_occupied =
             is_awaited || previous.is_some_and(|(_, is_other_holder)| is_other_holder);
         if self.needs_vacancy && is_occupied {
