@@ -3,5 +3,5 @@
 - **Found by** the independent test of the operator's tools, on `310bec8`, to which line numbers refer.
 - **Symptom.** `init` accepts both names (as in `eu` and `eu-2`). `status --wait-until-safe NAME-1` matches the first process of host NAME, says safe, and 3 of 4 matches end without a successor (returned, resumable; nothing rolled back).
 - **Cause.** cli/src/client/status.rs `find_safety` (line 188) prefers an exact process name to the host; deployment/src/host_list.rs `check_names` allows the collision.
-- **Open.** Fix idea, untried: require both interpretations to be safe.
+- **Fix.** A name is safe only if it is safe both as a process and as a host.
 - **Test.** The case `operator/status-checks-executor-of-other-host`.

@@ -63,8 +63,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
              new domain, give it to all clients and nodes"
         );
     }
-    let heading = "the host list changes the chain's principals only through these commands:";
-    print_principal_commands(heading, &deployment.principal_edits);
+    // Before the withdrawals, because an executor needs its permission to commit and hand over.
     for name in deployment.unlisted_nodes {
         let script = directory.join("manage");
         print_line!(
@@ -72,6 +71,8 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
             script.display()
         );
     }
+    let heading = "the host list changes the chain's principals only through these commands:";
+    print_principal_commands(heading, &deployment.principal_edits);
     Ok(())
 }
 

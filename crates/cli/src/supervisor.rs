@@ -29,10 +29,15 @@ pub fn supervise_executors(config: &ExecutorConfig, core_count: Option<NonZeroU1
     while !signals.wait_for_signal(RESTART_INTERVAL) {
         for ((child, start_time), number) in children.iter_mut().zip(&mut start_times).zip(1..) {
             if start_time.elapsed() >= RESTART_INTERVAL
-                && let Some(status) = child.try_wait()?
+                && let Ok(Some(status)) = child.try_wait()
             {
                 tracing::warn!(name = config.name, number, %status, "restarting an executor");
-                (*child, *start_time) = (start_instance(number)?, Instant::now());
+                *start_time = Instant::now();
+                // An exit of this process would kill the other executors.
+                match start_instance(number) {
+                    Ok(new_child) => *child = new_child,
+                    Err(error) => tracing::error!(name = config.name, "{error:#}"),
+                }
             }
         }
     }
@@ -43,9 +48,10 @@ pub fn supervise_executors(config: &ExecutorConfig, core_count: Option<NonZeroU1
         if children.is_empty() {
             return Ok(());
         } else if has_signal {
+            // Not SIGTERM: an executor that got the same signal directly would count two.
             children
                 .iter()
-                .try_for_each(|child| kill_process(Pid::from_child(child), Signal::TERM))?;
+                .try_for_each(|child| kill_process(Pid::from_child(child), Signal::USR1))?;
         }
         has_signal = signals.wait_for_signal(RESTART_INTERVAL);
     }

@@ -40,7 +40,8 @@ groups:
       - alert: LeaseholdStateNearlyFull
         expr: >-
           max by (job) (
-            sum without (kind) (leasehold_ledger_state_bytes) / leasehold_ledger_state_limit_bytes
+            sum without (kind) (leasehold_ledger_state_bytes)
+            / ignoring (kind) leasehold_ledger_state_limit_bytes
           ) > 0.8
         labels: { severity: critical }
         annotations:
@@ -103,9 +104,11 @@ groups:
         annotations:
           summary: "Matches of program {{ $labels.program }} keep missing ticks."
 
+      # Without a leader nobody counts the current voters, so those that answer are counted too.
       - alert: LeaseholdVoterMissing
         expr: >-
           max by (job) (leasehold_ledger_current_voters and on (job, instance) leasehold:leader) < 5
+          or sum by (job) (up{job="leasehold", kind="voter"}) < 5
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -126,7 +129,9 @@ groups:
           summary: No three voters have computed the same state, so the chain waits.
 
       - alert: LeaseholdLedgerStalled
-        expr: max by (job) (changes(leasehold_ledger_height[20s])) == 0
+        expr: >-
+          max by (job) (changes(leasehold_ledger_height[20s])) == 0
+          or max by (job) (up{job="leasehold", kind="voter"}) == 0
         for: 10s
         labels: { severity: critical }
         annotations:

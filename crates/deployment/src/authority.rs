@@ -11,6 +11,7 @@ use crate::{CertificateAuthority, HostList};
 const CURRENT: &str = "authority/current";
 const NEXT: &str = "authority/next";
 const PREVIOUS: &str = "authority/previous";
+const REMOVED: &str = "authority/removed";
 
 /// Nodes and clients of consecutive steps accept each other, so a rotation needs no downtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +29,9 @@ pub fn advance_authority_rotation(hosts: &HostList, directory: &Path) -> Result<
         fs::rename(next, current)?;
         Ok(RotationStep::SignWithNext)
     } else if previous.try_exists()? {
-        fs::remove_dir_all(previous)?;
+        // Under another name first, so that an interruption leaves no authority without a key.
+        fs::rename(previous, directory.join(REMOVED))?;
+        fs::remove_dir_all(directory.join(REMOVED))?;
         Ok(RotationStep::DistrustPrevious)
     } else {
         // Under another name first, so that an interruption leaves no authority without a key.
@@ -50,6 +53,10 @@ pub fn find_authorities(directory: &Path) -> Result<Vec<PathBuf>> {
     // The second step was interrupted between its two renames, so this undoes the first.
     if !current.try_exists()? && next.try_exists()? && previous.try_exists()? {
         fs::rename(&previous, &current)?;
+    }
+    // The third step was interrupted.
+    if directory.join(REMOVED).try_exists()? {
+        fs::remove_dir_all(directory.join(REMOVED))?;
     }
     let others = [next, previous].into_iter().filter(|path| path.exists());
     let paths: Vec<_> = [current].into_iter().chain(others).collect();

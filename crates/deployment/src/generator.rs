@@ -13,7 +13,7 @@ use leasehold_net::NodeIdentity;
 
 use crate::host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
 use crate::templates::{self, Service};
-use crate::{CertificateAuthority, GENESIS_FILE, HostList, SIGNING_KEY_FILE, require_file};
+use crate::{CertificateAuthority, GENESIS_FILE, HostList, SIGNING_KEY_FILE};
 
 /// For an executor, most connections are players.
 const EXECUTOR_LIMITS: ListenerLimits =
@@ -83,7 +83,6 @@ impl Generator<'_> {
             }
         }
         for file in self.genesis.import.iter().chain(&self.genesis.backup) {
-            require_file(&file.path, "the chain's first state")?;
             let link = directory.join(file.path.file_name().context("a path has no file name")?);
             fs::hard_link(&file.path, &link).or_else(|_| fs::copy(&file.path, link).map(drop))?;
         }
@@ -113,6 +112,10 @@ impl Generator<'_> {
             limits: EXECUTOR_LIMITS,
         };
         save_toml(&directory.join("node.toml"), &config)?;
+        // Tells `manage` what a ledger node's genesis file does.
+        let GenesisFile { chain_id, generation, .. } = self.genesis;
+        let chain = format!("chain_id = \"{chain_id}\"\ngeneration = {generation}\n");
+        write_text(&directory.join("chain.toml"), &chain)?;
         write_endpoints(&directory, host, network.executor_http_port, cores.get())?;
         write_service(&directory, &service)
     }

@@ -23,7 +23,7 @@ pub use certificates::CertificateAuthority;
 use generator::Generator;
 pub use host_list::{HostList, format_ledger_name};
 use leasehold_config::{
-    CONFIG_VERSION, GenesisFile, HashedFile, PUBLIC_FILE_MODE, write_durable_file,
+    CONFIG_VERSION, GenesisFile, HashedFile, LastPrincipals, PUBLIC_FILE_MODE, write_durable_file,
 };
 use leasehold_protocol::{ChainId, Height, Parameters, Principal};
 pub use principal_log::{PrincipalEdit, PrincipalLog, remove_rights};
@@ -31,6 +31,8 @@ pub use principals::diff_principals;
 
 const GENESIS_FILE: &str = "genesis.toml";
 const SIGNING_KEY_FILE: &str = "signing.key";
+/// Has the ledger nodes' `LastPrincipals`, which `manage` copies when it stops or kills one.
+const LAST_PRINCIPALS_DIRECTORY: &str = "last-principals";
 /// Exists until the first keys and the genesis file are complete. No node can have used them.
 const INCOMPLETE_MARKER: &str = "incomplete";
 
@@ -69,6 +71,10 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
         create_deployment(hosts, directory)?;
     }
     let genesis = &open_deployment(hosts, directory)?;
+    // Not in `open_deployment`, because a restore does not need the old chain's first state.
+    for file in genesis.import.iter().chain(&genesis.backup) {
+        require_file(&file.path, "the chain's first state")?;
+    }
     let (authority, node_ca_pem) = &authority::open_authorities(hosts, directory)?;
     let client_ca_pem = &format!("{node_ca_pem}{public_ca_pem}");
     let principal_edits = principals::update_principals(hosts, directory, &genesis.principals)?;
@@ -86,8 +92,9 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
 /// the grants that would add the rest of the deployment's rights.
 ///
 /// The deployment's rights are those of the host list with the keys in their files, after every
-/// recorded edit. If the backup's principal lacks one, it may have been withdrawn without a record.
-/// So it counts only if the ledger granted it after the backup, or if `trusted_names` has its holder.
+/// recorded edit. If the backup's principal lacks one, or that of a node's later state does, it may
+/// have been withdrawn without a record. So it counts only if the ledger granted it after that state,
+/// or if `trusted_names` has its holder.
 pub fn list_restored_principals(
     hosts: &HostList,
     directory: &Path,
@@ -106,19 +113,40 @@ pub fn list_restored_principals(
             directory.display()
         );
     }
+    let last = load_last_principals(directory)?.filter(|last| last.height > height);
+    let last = last.as_ref().map(|last| (last.height, &last.principals[..]));
+    let withdrawn = log.list_withdrawn_rights();
     let mut restored = current.clone();
     for principal in restored.iter_mut().filter(|it| !trusted_names.contains(&it.name)) {
-        let is_namesake = |other: &&Principal| other.name == principal.name;
-        // A chain never forgets a name, so it has withdrawn nothing from one that it lacks.
-        let Some(saved) = backup_principals.iter().find(is_namesake) else { continue };
-        let mut unconfirmed = principal.clone();
-        for rights in log.list_grants_after(height).filter(is_namesake).chain([saved]) {
-            remove_rights(&mut unconfirmed, rights);
+        let name = principal.name.clone();
+        let is_namesake = |other: &&Principal| other.name == name;
+        withdrawn.iter().filter(is_namesake).for_each(|rights| remove_rights(principal, rights));
+        for (height, principals) in [(height, backup_principals)].into_iter().chain(last) {
+            // A chain never forgets a name, so it has withdrawn nothing from one that it lacks.
+            let Some(saved) = principals.iter().find(is_namesake) else { continue };
+            let mut unconfirmed = principal.clone();
+            for rights in log.list_grants_after(height).filter(is_namesake).chain([saved]) {
+                remove_rights(&mut unconfirmed, rights);
+            }
+            remove_rights(principal, &unconfirmed);
         }
-        remove_rights(principal, &unconfirmed);
     }
     let omitted_grants = diff_principals(&restored, &current);
     Ok((restored, omitted_grants))
+}
+
+/// Returns the latest copy. Heights increase across restores, so it is that of the latest chain.
+pub fn load_last_principals(directory: &Path) -> Result<Option<LastPrincipals>> {
+    let (directory, mut copies) = (directory.join(LAST_PRINCIPALS_DIRECTORY), Vec::new());
+    if directory.try_exists()? {
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "toml") {
+                copies.push(LastPrincipals::load(&path)?);
+            }
+        }
+    }
+    Ok(copies.into_iter().max_by_key(|copy| copy.height))
 }
 
 /// Returns that of the deployment's latest chain. A restored chain needs a greater one.

@@ -8,37 +8,155 @@ run_on_host() {
     ssh -o ConnectTimeout=10 "root@$host" "$1"
 }
 
-# Copies this machine's `leasehold` and the node's files to its host, and starts or restarts it.
-install_node() {
-    run_on_host 'cd /usr/local/bin && cat >leasehold.new && chmod 755 leasehold.new &&
-        mv leasehold.new leasehold' <"$(command -v leasehold)"
+select_node() {
+    name=$1
+    host=$(cat "$nodes/$name/host")
+    unit=leasehold-$name.service
+    user=$(sed -n 's/^User=//p' "$nodes/$name/$unit")
+    target=/etc/leasehold/$name
+    state=/var/lib/leasehold/$name-$chain_id
+    # The first stop keeps systemd from restarting the unit, and the second waits for its end.
+    kill_commands="systemctl stop --no-block $unit; systemctl kill --signal=KILL $unit || true;
+        systemctl stop $unit"
+}
+
+is_ledger_node() {
+    [ -e "$nodes/$1/genesis.toml" ]
+}
+
+# Prints a setting of the TOML text on standard input.
+read_setting() {
+    sed -n "s/^$1 = \"*\([0-9a-f]*\).*/\1/p"
+}
+
+# The chain has blocks. A replacement machine learns that from these files.
+mark_chain_as_started() {
+    for directory in "$nodes"/*/started; do touch "$directory/$chain_id"; done
+}
+
+# This directory may be an old copy, so the host can know more: that the chain has started, or that
+# a restore has replaced it. A host that does not answer tells nothing.
+compare_with_host() {
+    facts=$(run_on_host "grep -hs '^chain_id\\|^generation' $target/genesis.toml $target/chain.toml
+        if [ -d $state ]; then echo has_state; fi
+        if [ -e $target/started/$chain_id ] || grep -qs . $state/lease*; then echo has_started; fi
+        " </dev/null 2>/dev/null) || return 0
+    case $facts in *has_started*) mark_chain_as_started ;; esac
+    host_chain_id=$(echo "$facts" | read_setting chain_id)
+    host_generation=$(echo "$facts" | read_setting generation)
+    [ "${host_chain_id:-$chain_id}" != "$chain_id" ] || return 0
+    [ "${host_generation:=0}" -ge "$generation" ] || return 0
+    # A chain of `leasehold init` may replace any other, except one that was restored after it.
+    case $generation,$host_generation,$facts in
+    0,[1-9]*has_state*) ;;
+    0,*) return 0 ;;
+    esac
+    echo "$host has chain $host_chain_id of generation $host_generation, and $deployment has chain" \
+        "$chain_id of generation $generation, so numbers would repeat. Use the latest copy of" \
+        "$deployment, or repeat \`leasehold restore\`, which takes the next generation." >&2
+    exit 1
+}
+
+# Before the chain's first start every host is asked, because those of the arguments may all be new.
+compare_with_hosts() {
+    [ -e "$nodes/ledger-1/started/$chain_id" ] || set -- "$nodes"/*
+    process_ids=
+    for node; do
+        select_node "${node##*/}"
+        compare_with_host &
+        process_ids="$process_ids $!"
+    done
+    for process_id in $process_ids; do wait "$process_id"; done
+}
+
+print_permission_commands() {
     # A backup has private records.
     is_secret="-type f \( -name '*.key' -o -name 'backup-*' \)"
+    printf '%s\n' "find $1 -type d -exec chmod 755 {} + -o $is_secret -exec chmod 600 {} + \\
+            -o -type f -exec chmod 644 {} +
+        find $1 \( $is_secret -o -name started \) -exec chown -hR $user: {} +"
+}
+
+# Copies this machine's `leasehold` and the node's files to its host, and starts or restarts it.
+install_node() {
+    # A broken connection looks like the end of the input, and a power loss empties unsynced files.
+    # So each file gets its name only when it is complete and synced.
+    binary=$(command -v leasehold)
+    run_on_host "set -e; cd /usr/local/bin; cat >leasehold.new
+        [ \"\$(cksum <leasehold.new)\" = '$(cksum <"$binary")' ]
+        chmod 755 leasehold.new; sync leasehold.new; mv leasehold.new leasehold; sync ." <"$binary"
+    staging=/etc/leasehold/.$name.new
+    file_count=$(find -L "$nodes/$name" -type f ! -name 'signing.*.key' | wc -l)
     # The pattern excludes the keys that a rotation has replaced. An executor of another chain is
     # killed, because it would wait forever to hand its delegations back.
     tar -C "$nodes" --exclude='signing.*.key' --mode=go= -chf - "$name" | run_on_host "set -e
-        if grep -s '^chain_id' $target/node.toml | grep -qv $chain_id; then $kill_commands; fi
         id $user >/dev/null 2>&1 || useradd --system --shell /usr/sbin/nologin $user
         install -d -o root -g root -m 755 /etc/leasehold /var/lib/leasehold
-        tar -C /etc/leasehold --no-same-owner -xf -
-        find $target -type d -exec chmod 755 {} + -o $is_secret -exec chmod 600 {} + \
-            -o -type f -exec chmod 644 {} +
-        find $target \( $is_secret -o -name started \) -exec chown -hR $user: {} +
-        cp $target/$unit /etc/systemd/system/
+        rm -rf $staging; mkdir -m 700 $staging
+        tar -C $staging --no-same-owner -xf -
+        cd $staging/$name
+        [ \$(find . -type f | wc -l) -eq $file_count ]
+        $(print_permission_commands .)
+        sync -f .
+        if grep -s '^chain_id' $target/node.toml | grep -qv $chain_id; then $kill_commands; fi
+        find . -type d -exec mkdir -p $target/{} \;
+        find . -type f | while read -r file; do mv \"\$file\" \"$target/\$file\"; done
+        cd /; rm -r $staging
+        $(print_permission_commands "$target")
+        cp $target/$unit /etc/systemd/system/$unit.new; sync -f $target /etc/systemd/system
+        mv /etc/systemd/system/$unit.new /etc/systemd/system/$unit
         systemctl daemon-reload
         systemctl enable $unit
+        sync -f /etc/systemd/system
         systemctl restart $unit"
+}
+
+# A host that is off does not keep the others from being installed.
+try_install_node() {
+    # In a condition, the shell would ignore the failures of the function's commands.
+    set +e
+    (set -e; install_node)
+    status=$?
+    set -e
+    [ "$status" = 0 ] || { echo "cannot install $name on $host" >&2 && exit_status=1; }
+}
+
+fetch_url() {
+    curl --silent --fail --cacert "$deployment/monitoring/ca.pem" \
+        --max-time 5 --retry 600 --retry-delay 1 --retry-max-time 600 --retry-all-errors "$@"
 }
 
 # Returns once every process of the node is ready, and fails after 10 minutes.
 wait_for_node() {
     while read -r url; do
-        curl --silent --fail --output /dev/null --cacert "$deployment/monitoring/ca.pem" \
-            --max-time 5 --retry 600 --retry-delay 1 --retry-max-time 600 --retry-all-errors \
-            "$url/readyz" || { echo "$name is not ready: see $url/readyz" >&2 && exit 1; }
+        fetch_url "$url/readyz" >/dev/null ||
+            { echo "$name is not ready: see $url/readyz" >&2 && exit 1; }
     done <"$nodes/$name/urls"
-    # The chain has blocks now. A replacement machine learns that from these files.
-    for directory in "$nodes"/*/started; do touch "$directory/$chain_id"; done
+    # After a failed `install`, the node of an earlier chain can still be ready.
+    if ! is_on_chain; then
+        echo "$name does not run chain $chain_id: install it" >&2 && exit 1
+    fi
+    mark_chain_as_started
+}
+
+is_on_chain() {
+    if is_ledger_node "$name"; then
+        fetch_url "$(cat "$nodes/$name/urls")/v1/parameters" | grep -q "\"$chain_id\""
+    else
+        fetch_url "$(head -n 1 "$nodes/$name/urls")/readyz" --include | grep -q "$chain_id"
+    fi
+}
+
+# A restore learns from this copy of the withdrawals after its backup.
+copy_last_principals() {
+    is_ledger_node "$name" || return 0
+    copy=$deployment/last-principals/$name-$chain_id.toml
+    mkdir -p "$deployment/last-principals"
+    if run_on_host "cat $state/last-principals.toml 2>/dev/null" >"$copy.new"; then
+        mv "$copy.new" "$copy"
+    else
+        rm "$copy.new"
+    fi
 }
 
 # Stops a voter only while the other four are current, and an executor host only while the other
@@ -54,12 +172,14 @@ restart_node() {
 # An executor commits and hands back its delegations first, which needs the ledger.
 stop_node() {
     run_on_host "systemctl stop $unit"
+    copy_last_principals
     echo "stopped $name"
 }
 
 # Needs no ledger, and rolls back what is not committed. A host that fails does not stop the others.
 kill_node() {
     if run_on_host "[ ! -e /etc/systemd/system/$unit ] || { $kill_commands; }"; then
+        copy_last_principals
         echo "killed $name"
     else
         echo "cannot kill $name: make sure that $host is off" >&2
@@ -81,12 +201,12 @@ remove_node() {
 
 # Prints the executor hosts before the ledger nodes.
 order_for_stop() {
-    for name; do [ -e "$nodes/$name/genesis.toml" ] || echo "$name"; done
-    for name; do [ ! -e "$nodes/$name/genesis.toml" ] || echo "$name"; done
+    for name; do is_ledger_node "$name" || echo "$name"; done
+    for name; do ! is_ledger_node "$name" || echo "$name"; done
 }
 
 case ${1-} in
-install) action=install_node ;;
+install) action=try_install_node ;;
 wait) action=wait_for_node ;;
 restart) action=restart_node ;;
 stop) action=stop_node ;;
@@ -98,16 +218,17 @@ esac
 shift
 deployment=$(dirname "$0")
 nodes=$deployment/nodes
-chain_id=$(sed -n 's/^chain_id = "\([0-9a-f]*\)".*/\1/p' "$deployment/genesis.toml")
+chain_id=$(read_setting chain_id <"$deployment/genesis.toml")
+generation=$(read_setting generation <"$deployment/genesis.toml")
+: "${generation:=0}"
+exit_status=0
 # shellcheck disable=SC2046 # A node's name is one word.
-[ "$action" != stop_node ] || set -- $(order_for_stop "$@")
-for name; do
-    host=$(cat "$nodes/$name/host")
-    unit=leasehold-$name.service
-    user=$(sed -n 's/^User=//p' "$nodes/$name/$unit")
-    target=/etc/leasehold/$name
-    # The first stop keeps systemd from restarting the unit, and the second waits for its end.
-    kill_commands="systemctl stop --no-block $unit; systemctl kill --signal=KILL $unit || true;
-        systemctl stop $unit"
+case $action in
+stop_node) set -- $(order_for_stop "$@") ;;
+try_install_node | restart_node) compare_with_hosts "$@" ;;
+esac
+for node; do
+    select_node "$node"
     "$action"
 done
+[ "$exit_status" = 0 ]

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::principals::PRINCIPALS_FILE;
 
 const LOG_FILE: &str = "principal-log.toml";
-/// Version 1 has no heights.
-const LOG_VERSION: u32 = 2;
+/// Version 1 has no heights, and version 2 no `is_planned`.
+const LOG_VERSION: u32 = 3;
 
 /// The principal has only the keys and permissions that the edit adds or removes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub enum PrincipalEdit {
 struct LoggedEdit {
     /// The block that has the edit, if the ledger has confirmed it.
     height: Option<Height>,
+    /// The edit follows from a change of the host list, and no command has submitted it.
+    #[serde(default)]
+    is_planned: bool,
     #[serde(flatten)]
     edit: PrincipalEdit,
 }
@@ -82,7 +85,16 @@ impl PrincipalLog {
         new_edits: &[PrincipalEdit],
         height: Option<Height>,
     ) -> Result<()> {
-        let new_edits = new_edits.iter().cloned().map(|edit| LoggedEdit { height, edit });
+        let create_entry = |edit| LoggedEdit { height, is_planned: false, edit };
+        self.save_with_entries(new_edits.iter().cloned().map(create_entry))
+    }
+
+    pub(crate) fn save_with_planned_edits(&self, new_edits: &[PrincipalEdit]) -> Result<()> {
+        let create_entry = |edit| LoggedEdit { height: None, is_planned: true, edit };
+        self.save_with_entries(new_edits.iter().cloned().map(create_entry))
+    }
+
+    fn save_with_entries(&self, new_edits: impl Iterator<Item = LoggedEdit>) -> Result<()> {
         let edits = self.edits.iter().cloned().chain(new_edits).collect();
         Ok(save_durable_toml(&self.path, &LogFile { version: LOG_VERSION, edits })?)
     }
@@ -97,20 +109,45 @@ impl PrincipalLog {
 
     pub(crate) fn apply_edits(&self, principals: &mut Vec<Principal>) {
         for LoggedEdit { edit, .. } in &self.edits {
-            let (PrincipalEdit::Grant(rights) | PrincipalEdit::Withdraw(rights)) = edit;
-            let existing = principals.iter_mut().find(|principal| principal.name == rights.name);
-            match (edit, existing) {
-                (PrincipalEdit::Grant(_), None) => principals.push(rights.clone()),
-                (PrincipalEdit::Grant(_), Some(principal)) => {
-                    remove_rights(principal, rights);
-                    principal.keys.extend(&rights.keys);
-                    principal.permissions.extend_from_slice(&rights.permissions);
-                }
-                (PrincipalEdit::Withdraw(_), Some(principal)) => remove_rights(principal, rights),
-                (PrincipalEdit::Withdraw(_), None) => {}
+            match edit {
+                PrincipalEdit::Grant(rights) => add_rights(principals, rights),
+                PrincipalEdit::Withdraw(rights) => remove_namesake_rights(principals, rights),
             }
         }
     }
+
+    /// Returns what a command has withdrawn, and the ledger has not confirmed as granted since.
+    pub(crate) fn list_withdrawn_rights(&self) -> Vec<Principal> {
+        let mut withdrawn = Vec::new();
+        for LoggedEdit { height, is_planned, edit } in &self.edits {
+            match edit {
+                PrincipalEdit::Withdraw(rights) if !is_planned => {
+                    add_rights(&mut withdrawn, rights)
+                }
+                PrincipalEdit::Grant(rights) if height.is_some() => {
+                    remove_namesake_rights(&mut withdrawn, rights);
+                }
+                _ => {}
+            }
+        }
+        withdrawn
+    }
+}
+
+fn add_rights(principals: &mut Vec<Principal>, rights: &Principal) {
+    match principals.iter_mut().find(|principal| principal.name == rights.name) {
+        Some(principal) => {
+            remove_rights(principal, rights);
+            principal.keys.extend(&rights.keys);
+            principal.permissions.extend_from_slice(&rights.permissions);
+        }
+        None => principals.push(rights.clone()),
+    }
+}
+
+fn remove_namesake_rights(principals: &mut [Principal], rights: &Principal) {
+    let namesakes = principals.iter_mut().filter(|principal| principal.name == rights.name);
+    namesakes.for_each(|principal| remove_rights(principal, rights));
 }
 
 /// Removes the keys and permissions that `rights` has.

@@ -101,7 +101,7 @@ pub fn update_principals(
     }
     let edits = diff_principals(&previous, &principals);
     if !edits.is_empty() {
-        PrincipalLog::load(directory)?.save_with_edits(&edits, None)?;
+        PrincipalLog::load(directory)?.save_with_planned_edits(&edits)?;
     }
     principals.iter_mut().for_each(|principal| principal.keys.clear());
     let file = PrincipalsFile { version: CONFIG_VERSION, principals };

@@ -62,6 +62,8 @@ Restart=always
 RestartSec={restart_delay}
 # SIGTERM goes to the main process, which drains its executors or hands over the leadership.
 KillMode=mixed
+# By default, one process that the kernel kills for memory would stop all others of the unit.
+OOMPolicy=continue
 TimeoutStopSec={stop_timeout}
 LimitNOFILE=1048576
 StateDirectory=leasehold/{name}-{chain_id}
@@ -108,6 +110,8 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: leasehold
     scheme: https
+    # Otherwise a target's `kind` would replace a metric's own, which the rules need.
+    honor_labels: true
     tls_config: {{ ca_file: ca.pem }}
     static_configs:
 {targets}"

@@ -15,7 +15,7 @@ use crate::store::{Digest, Row, Table, compute_digest};
 use crate::tables::Maps;
 
 /// A lease with no commit for longer is late. A punctual renewal can miss two blocks in transit.
-const LATE_RENEWAL_BLOCKS: u64 = RENEWAL_BLOCKS + 2;
+pub const LATE_RENEWAL_BLOCKS: u64 = RENEWAL_BLOCKS + 2;
 
 /// One transaction changes several tables atomically, and the hash and the snapshot cover all.
 #[derive(Clone)]

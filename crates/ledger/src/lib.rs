@@ -9,6 +9,7 @@ mod disposal;
 mod first_state;
 mod handle;
 mod http;
+mod last_principals;
 mod metrics;
 mod node;
 mod offline;

@@ -24,6 +24,7 @@ use crate::connection::{AnonymousLimits, accept_clients};
 use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
+use crate::last_principals::record_principals;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
 use crate::published_digest::DigestFile;
@@ -121,6 +122,7 @@ pub fn run_ledger(
         .spawn(move || run_prefaulter(&prefault_node))?;
     client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
+    client_runtime.spawn(record_principals(node.clone()));
     let _http_runtime = start_http_server(node.clone())?;
 
     let result = client_runtime.block_on(wait_for_shutdown(&node, failure));

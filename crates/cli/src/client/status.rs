@@ -7,6 +7,7 @@ use clap::Args;
 use futures_util::future::join_all;
 use leasehold_api::{Group, Lease, QuotasResponse, Status};
 use leasehold_client::{NodeChoice, ReadOptions};
+use leasehold_ledger_state::LATE_RENEWAL_BLOCKS;
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Agreement, Answer, Consistency, Height, NodeIndex, NodeRole, Query};
 use serde::Serialize;
@@ -66,7 +67,17 @@ struct Executor {
 pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -> Result {
     let start_time = Instant::now();
     loop {
-        let status = read_cluster_status(context).await?;
+        let status = match read_cluster_status(context).await {
+            Err(Failure(error))
+                if arguments.wait_until_safe.is_some()
+                    && error.code == "unavailable"
+                    && start_time.elapsed() < context.timeout =>
+            {
+                tokio::time::sleep(BLOCK_TIME).await;
+                continue;
+            }
+            result => result?,
+        };
         match &arguments.wait_until_safe {
             Some(name) if status.find_safety(name) != Some(true) => {
                 if start_time.elapsed() >= context.timeout {
@@ -90,12 +101,22 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let results =
         join_all((0..addresses.len() as NodeIndex).map(|node| client.get_status(node))).await;
     if let (true, Err(error)) = (results.iter().all(|result| result.is_err()), &results[0]) {
-        return Err(Failure::new("unavailable", format!("no ledger node answers: {error}")));
+        // A refusal, such as of another chain, says more than a timeout.
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        let refusal = errors.find(|it| !matches!(it.get_code(), "unavailable" | "outcome_unknown"));
+        let code = refusal.map_or("unavailable", |refusal| refusal.get_code());
+        let error = refusal.unwrap_or(error);
+        return Err(Failure::new(code, format!("no ledger node answers: {error}")));
     }
     let statuses: Vec<_> =
         results.iter().map(|result| result.as_ref().ok().map(Status::from)).collect();
     let serving = statuses.iter().flatten().filter(|status| status.role != NodeRole::Recovering);
-    let latest = serving.clone().max_by_key(|status| status.height);
+    // A replica's index in the deployment is not that in the profile once another is removed.
+    let latest_index = (statuses.iter().zip(0..))
+        .filter_map(|(status, index)| Some((status.as_ref()?, index)))
+        .filter(|(status, _)| status.role != NodeRole::Recovering)
+        .max_by_key(|(status, _)| status.height)
+        .map(|(_, index)| index);
     let leader =
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
     // Any restart during a dispute may remove a digest that the chain needs.
@@ -104,10 +125,10 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     // The leases' own height, because an unreachable node delays them until after `statuses`.
     let (mut height, mut leases, mut groups) = (0, Vec::new(), Vec::new());
     let mut quotas = None;
-    if let Some(latest) = latest {
+    if let Some(latest_index) = latest_index {
         // A local read also works without a quorum, when this command matters most.
         let (consistency, node) =
-            (Consistency::MinHeight(Height(0)), NodeChoice::Only(latest.index));
+            (Consistency::MinHeight(Height(0)), NodeChoice::Only(latest_index));
         let (report_height, report) = client.read_quotas(ReadOptions { consistency, node }).await?;
         quotas = Some(QuotasResponse::new(report_height, report));
         let answer = client.query(Query::Leases(None), ReadOptions { consistency, node }).await?;
@@ -133,7 +154,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let executors = leases.iter().map(|lease| Executor {
         name: lease.executor.clone(),
         safe_to_restart: active_leader.is_some()
-            && can_move_delegations(&leases, |name| name == lease.executor),
+            && can_move_delegations(&leases, height, |name| name == lease.executor),
         unprotected_count: count_members(&|it| {
             it.primary_lease == lease.id && it.standby_lease.is_none()
         }),
@@ -166,15 +187,18 @@ fn are_other_voters_current(index: usize, statuses: &[Option<Status>], leader: &
 /// Whether the other executors have capacity for the delegations of those that stop.
 fn can_move_delegations<'a>(
     leases: impl IntoIterator<Item = &'a Lease>,
+    height: u64,
     is_stopping: impl Fn(&str) -> bool,
 ) -> bool {
     let (mut delegation_count, mut free_capacity) = (0, 0);
     let (mut byte_count, mut free_bytes) = (0, 0u64);
+    // The ledger places nothing on such a lease, whose executor is probably dead.
+    let is_late = |lease: &Lease| height > lease.renewal_height + LATE_RENEWAL_BLOCKS;
     for lease in leases {
         if is_stopping(&lease.executor) {
             delegation_count += u64::from(lease.delegation_count);
             byte_count += lease.byte_count;
-        } else if !lease.is_draining && !lease.is_cordoned {
+        } else if !lease.is_draining && !lease.is_cordoned && !is_late(lease) {
             free_capacity += u64::from(lease.capacity.saturating_sub(lease.delegation_count));
             free_bytes =
                 free_bytes.saturating_add(lease.capacity_bytes.saturating_sub(lease.byte_count));
@@ -190,7 +214,8 @@ impl ClusterStatus {
             .filter_map(|node| Some((&node.status.as_ref()?.name, node.safe_to_restart)));
         let executors = self.executors.iter().map(|node| (&node.name, node.safe_to_restart));
         let matches = ledgers.chain(executors).filter(|(other, _)| *other == name);
-        matches.map(|(_, is_safe)| is_safe).min().or_else(|| self.find_host_safety(name))
+        // `a-1` can name both a host and the first process of host `a`.
+        matches.map(|(_, is_safe)| is_safe).chain(self.find_host_safety(name)).min()
     }
 
     /// `executor --per-core` names its processes `HOST-NUMBER`, and they all stop together.
@@ -201,7 +226,9 @@ impl ClusterStatus {
         };
         let leases = self.executors.iter().map(|executor| &executor.lease);
         (leases.clone().any(|lease| is_on_host(&lease.executor))).then(|| {
-            self.leader.is_some() && !self.disputed && can_move_delegations(leases, is_on_host)
+            self.leader.is_some()
+                && !self.disputed
+                && can_move_delegations(leases, self.height, is_on_host)
         })
     }
 }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use leasehold_config::{LedgerConfig, Profile};
 use leasehold_deployment::{
-    HostList, diff_principals, generate_deployment, list_restored_principals, read_generation,
-    restore_genesis,
+    HostList, diff_principals, generate_deployment, list_restored_principals, load_last_principals,
+    read_generation, restore_genesis,
 };
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
@@ -53,12 +53,35 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     let mut nodes = connect_to_nodes(&profile).await?;
     let preference =
         [NodeRole::Replica, NodeRole::Follower, NodeRole::Leader, NodeRole::Recovering];
-    nodes.sort_by_key(|node| preference.iter().position(|&role| role == node.status.role));
-    let source_name = arguments.source.unwrap_or_else(|| nodes[0].status.name.clone());
-    let source = take_named_node(&mut nodes, &source_name)?;
+    nodes.sort_by_key(|ConnectedNode { status, .. }| {
+        (status.leader.is_none(), preference.iter().position(|&role| role == status.role))
+    });
+    let mut names: Vec<_> = match arguments.source {
+        Some(name) => vec![name],
+        None => nodes.iter().rev().map(|node| node.status.name.clone()).collect(),
+    };
+    loop {
+        let name = names.pop().expect("the last name's error is returned");
+        let download = async {
+            download_state(take_named_node(&mut nodes, &name)?, &profile, &mut backup.file).await
+        };
+        match download.await {
+            Ok(expected_hash) => return backup.verify_and_save(expected_hash, &name),
+            // A node that answers can still be cut off from the voters, or stop during the transfer.
+            Err(error) if !names.is_empty() && is_node_failure(&error) => {
+                print_line!("cannot back up from {name}: {error:#}");
+            }
+            Err(error) => return Err(error),
+        }
+        backup = PendingBackup::create(&arguments.file)?;
+        // The other connections have been idle, and may have been closed.
+        nodes = connect_to_nodes(&profile).await?;
+    }
+}
 
-    let expected_hash = download_state(source, &profile, &mut backup.file).await?;
-    backup.verify_and_save(expected_hash, &source_name)
+/// Every node would refuse the same profile.
+fn is_node_failure(error: &anyhow::Error) -> bool {
+    !matches!(error.downcast_ref(), Some(leasehold_protocol::Error::Unauthorized(_)))
 }
 
 /// Saves the state in the data directory of a stopped ledger node.
@@ -134,9 +157,15 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
         (height, &backup_principals),
         &arguments.trusted_names,
     )?;
-    let heading = "the backup lacks these keys and permissions of the deployment, and they may \
-                   have been withdrawn; `--trust PRINCIPAL` or these commands would add them:";
+    let heading = "these keys and permissions of the deployment may have been withdrawn, and are \
+                   left out; `--trust PRINCIPAL` or these commands would add them:";
     print_principal_commands(heading, &omitted_grants);
+    if load_last_principals(directory)?.is_none() {
+        print_line!(
+            "`manage kill` has copied no node's last principals, so a withdrawal after the backup \
+             through an SDK or a copied profile is not repeated"
+        );
+    }
     // Every node will do the same, so it must not fail there.
     (state.replace_principals(&principals)).with_context(|| {
         format!("cannot restore with the principals of {}", directory.display())

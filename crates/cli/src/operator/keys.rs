@@ -2,12 +2,13 @@
 //!
 //! A rotation of `NAME.key` keeps the new key in `NAME.next.key` until the ledger knows it, and the
 //! old one in `NAME.previous.key` until the ledger has forgotten it. No step deletes a key that the
-//! ledger accepts, and an interrupted command can be repeated.
+//! ledger accepts, and an interrupted command can be repeated. A file with another extension
+//! uses `FILE.next` and `FILE.previous`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use leasehold_client::Client;
 use leasehold_config::{generate_signing_key, load_signing_key, save_signing_key};
@@ -15,7 +16,7 @@ use leasehold_deployment::PrincipalEdit;
 use leasehold_protocol::{Principal, PublicKey};
 
 use super::ProfileArguments;
-use super::principals::submit_edit;
+use super::principals::{is_absent_right, submit_edit};
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -57,7 +58,8 @@ pub async fn run_key_command(command: KeyCommand) -> Result<()> {
 
 async fn rotate_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
     let client = &profile.create_client()?;
-    let (next_path, previous_path) = (path.with_extension("next.key"), get_previous_path(path));
+    let (next_path, previous_path) =
+        (get_rotation_path(path, "next"), get_rotation_path(path, "previous"));
     let old_key = load_signing_key(path)?;
     ensure!(
         !previous_path.try_exists()?
@@ -80,8 +82,13 @@ async fn rotate_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
 
 async fn retire_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
     let client = &profile.create_client()?;
-    let previous_path = get_previous_path(path);
-    ensure!(previous_path.try_exists()?, "{} has no rotation in progress", path.display());
+    let previous_path = get_rotation_path(path, "previous");
+    ensure!(
+        previous_path.try_exists()?,
+        "{} has no rotation in progress: {} does not exist",
+        path.display(),
+        previous_path.display()
+    );
     let old_key = load_public_key(&previous_path)?;
     ensure!(
         old_key != load_public_key(path)?,
@@ -89,9 +96,21 @@ async fn retire_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
         path.display()
     );
     let principal = find_principal(client, path).await?;
-    if principal.keys.contains(&old_key) {
-        submit_edit(client, profile, PrincipalEdit::Withdraw(select_key(&principal, old_key)))
-            .await?;
+    let mut holders = client.list_principals().await?.into_iter().map(|info| info.principal);
+    if let Some(holder) = holders.find(|it| it.keys.contains(&old_key) && it.name != principal.name)
+    {
+        bail!(
+            "{} has a key of principal {:?}, not of {:?}",
+            previous_path.display(),
+            holder.name,
+            principal.name
+        );
+    }
+    // Also if the ledger lacks the key already, so that the deployment records its withdrawal.
+    let edit = PrincipalEdit::Withdraw(select_key(&principal, old_key));
+    match submit_edit(client, profile, edit).await {
+        Err(error) if error.downcast_ref().is_some_and(is_absent_right) => {}
+        result => result?,
     }
     fs::remove_file(previous_path)?;
     print_line!("withdrew key {old_key} of principal {:?}", principal.name);
@@ -107,8 +126,13 @@ fn select_key(principal: &Principal, key: PublicKey) -> Principal {
     Principal { name: principal.name.clone(), keys: vec![key], permissions: Vec::new() }
 }
 
-fn get_previous_path(path: &Path) -> PathBuf {
-    path.with_extension("previous.key")
+/// Two key files never share the result.
+fn get_rotation_path(path: &Path, stage: &str) -> PathBuf {
+    if path.extension().is_some_and(|extension| extension == "key") {
+        path.with_extension(format!("{stage}.key"))
+    } else {
+        path.with_added_extension(stage)
+    }
 }
 
 fn load_public_key(path: &Path) -> Result<PublicKey> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use leasehold_config::Profile;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
 use leasehold_protocol::{NodeRole, NodeStatus, SignaturePurpose};
@@ -115,7 +115,19 @@ pub async fn set_cordon(arguments: CordonArguments, is_cordoned: bool) -> Result
             ensure!(has_lease, "no executor named {name:?} holds a lease");
         }
     }
-    try_join_all(names.iter().map(|name| client.cordon(name, is_cordoned))).await?;
-    print_line!("{} {}", if is_cordoned { "cordoned" } else { "uncordoned" }, names.join(", "));
-    Ok(())
+    // Each is a transaction of its own, so one failure says nothing about the others.
+    let results = join_all(names.iter().map(|name| client.cordon(name, is_cordoned))).await;
+    let changed: Vec<_> = (names.iter().zip(&results))
+        .filter_map(|(name, result)| result.is_ok().then_some(name.as_str()))
+        .collect();
+    if !changed.is_empty() {
+        print_line!(
+            "{} {}",
+            if is_cordoned { "cordoned" } else { "uncordoned" },
+            changed.join(", ")
+        );
+    }
+    (names.iter().zip(results)).try_for_each(|(name, result)| {
+        result.map(drop).with_context(|| format!("the request for {name:?} failed"))
+    })
 }

@@ -92,7 +92,7 @@ pub async fn submit_edit(
             if result.as_ref().is_err_and(is_wrong_request) {
                 record_edits(&[], None)?;
             }
-            if result.as_ref().is_err_and(|error| error.get_code() == "not_found") {
+            if result.as_ref().is_err_and(is_absent_right) {
                 // What the principal lacks may have been withdrawn elsewhere, after the last backup.
                 let absent = find_absent_rights(client, principal).await?;
                 record_edits(&[PrincipalEdit::Withdraw(absent)], None)?;
@@ -101,6 +101,10 @@ pub async fn submit_edit(
             recording.context("the withdrawal took effect, but a restore would not repeat it")
         }
     }
+}
+
+pub fn is_absent_right(error: &leasehold_client::Error) -> bool {
+    error.get_code() == "not_found"
 }
 
 /// Any other error leaves the intent standing: the ledger is not available, or a right is absent.

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Child;
 
 use anyhow::Result;
-use leasehold_config::{ExecutorConfig, LedgerConfig, Profile, TlsFiles, save_toml};
+use leasehold_config::{
+    ExecutorConfig, LAST_PRINCIPALS_FILE, LedgerConfig, Profile, TlsFiles, save_toml,
+};
 use leasehold_deployment::CertificateAuthority;
 use leasehold_net::{Connector, FrameReader, NodeIdentity, load_client_config, write_frame};
 use leasehold_os::create_node_command;
@@ -283,6 +285,44 @@ fn restores_with_the_current_keys_and_permissions() -> Result<()> {
     deployment.run_command("put item/a 2 --profile kept.toml");
     deployment.run_command("put item/a 3 --profile later.toml");
     deployment.run_command(&format!("principal grant shop write:x {ADMIN}"));
+    Ok(())
+}
+
+/// The deployment has no record of the first withdrawal. `init` logs a grant after the second.
+#[test]
+fn restores_nothing_that_was_withdrawn_after_the_backup() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    deployment.write_host_list("", r#"["item/", "offer/", "kept/"]"#)?;
+    deployment.run_command("init");
+    deployment.start_voters()?;
+    let profile = Profile::load(&path.join("deployment/profiles/admin/profile.toml"))?;
+    save_toml(&path.join("copied.toml"), &profile)?;
+    for command in [
+        &format!("principal grant shop write:kept/ {ADMIN}"),
+        &format!("backup saved {ADMIN}"),
+        "principal withdraw shop write:item/ --profile copied.toml",
+    ] {
+        deployment.run_command(command);
+    }
+    let record_path =
+        deployment.load_ledger_config("ledger-1")?.data_dir.join(LAST_PRINCIPALS_FILE);
+    wait_until(|| fs::read_to_string(&record_path).is_ok_and(|text| !text.contains("item/")));
+    fs::create_dir(path.join("deployment/last-principals"))?;
+    fs::copy(&record_path, path.join("deployment/last-principals/ledger-1.toml"))?;
+    deployment.run_command(&format!("principal withdraw shop write:offer/ {ADMIN}"));
+    for prefixes in [r#"["item/"]"#, r#"["item/", "offer/", "kept/"]"#] {
+        deployment.write_host_list("", prefixes)?;
+        deployment.run_command("init");
+    }
+    deployment.kill_nodes();
+
+    deployment.run_command("restore saved");
+    deployment.start_voters()?;
+    for key in ["item/a", "offer/a"] {
+        assert_failure(&path, &format!("put {key} 1 {SHOP}"), "unauthorized");
+    }
+    deployment.run_command(&format!("put kept/a 1 {SHOP}"));
     Ok(())
 }
 

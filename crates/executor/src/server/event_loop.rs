@@ -80,7 +80,8 @@ pub(super) struct EventLoop {
     streams: Streams,
     write_thread: Option<WriteThread>,
     events: mpsc::Receiver<Event>,
-    signal_count: u32,
+    /// The direct signals, and the forwarded ones.
+    signal_counts: [u32; 2],
     huge_pages: HugePagePolicy,
     /// The start of the busy time that the engine has not been told of.
     busy_since: Time,
@@ -127,7 +128,7 @@ impl EventLoop {
             streams,
             write_thread,
             events,
-            signal_count: 0,
+            signal_counts: [0; 2],
             huge_pages,
             busy_since: read_clock(),
             wake_time: Time::ZERO,
@@ -145,7 +146,7 @@ impl EventLoop {
         self.context.engine.set_utilization_clock(read_clock);
         let mut events = Events::with_capacity(MAX_EVENTS);
         while !self.context.engine.is_drained() {
-            if self.signal_count > 1 {
+            if self.signal_counts.iter().any(|&count| count > 1) {
                 return Err(io::Error::other("a second signal ended the drain early"));
             }
             self.run_round(&mut events, Time::MAX)?;
@@ -421,9 +422,9 @@ impl EventLoop {
             }
             // The requester may have timed out.
             Event::StatusRequest(reply) => _ = reply.send(engine.get_status(*now)),
-            Event::Signal => {
+            Event::Signal { is_forwarded } => {
                 tracing::info!("draining; a second signal exits at once");
-                self.signal_count += 1;
+                self.signal_counts[usize::from(is_forwarded)] += 1;
                 engine.start_drain();
             }
         }

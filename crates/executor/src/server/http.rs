@@ -10,6 +10,7 @@ use axum::routing::get;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use leasehold_net::{FRAME_TIMEOUT, Listener};
+use leasehold_protocol::ChainId;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -32,11 +33,16 @@ pub(super) async fn serve_http(
     mut listener: Listener,
     sender: EventSender,
     mismatches: Mismatches,
+    chain_id: ChainId,
 ) {
+    // Lets `manage wait` tell this executor from one of an earlier chain.
+    let chain_header = [("leasehold-chain-id", chain_id.to_string())];
+    let report_readiness =
+        async move |sampler| (chain_header, check_readiness(sampler, mismatches).await);
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
-        .route("/readyz", get(move |sampler| check_readiness(sampler, mismatches)))
+        .route("/readyz", get(report_readiness))
         .with_state(StatusSampler::start(sender));
     loop {
         let (stream, _) = listener.accept().await;

@@ -44,10 +44,20 @@ const HTTP_LIMITS: ListenerLimits =
 
 /// Input for the event loop from the other thread.
 enum Event {
-    Link { node: NodeIndex, generation: u64, event: LinkEvent },
-    StreamSocket { id: StreamId, socket: io::Result<std::net::TcpStream> },
+    Link {
+        node: NodeIndex,
+        generation: u64,
+        event: LinkEvent,
+    },
+    StreamSocket {
+        id: StreamId,
+        socket: io::Result<std::net::TcpStream>,
+    },
     StatusRequest(oneshot::Sender<EngineStatus>),
-    Signal,
+    /// A forwarded signal is the supervisor's copy of one that this process may have got directly.
+    Signal {
+        is_forwarded: bool,
+    },
 }
 
 #[derive(Clone)]
@@ -102,13 +112,21 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     {
         let _context = runtime.enter();
         let listener = Listener::bind(config.http_listen, tls.clone(), HTTP_LIMITS)?;
-        runtime.spawn(http::serve_http(listener, sender.clone(), mismatches.clone()));
-        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        runtime.spawn(http::serve_http(
+            listener,
+            sender.clone(),
+            mismatches.clone(),
+            config.chain_id,
+        ));
+        for kind in [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::user_defined1()]
+        {
+            let is_forwarded = kind == SignalKind::user_defined1();
             let (mut signals, sender) = (signal(kind)?, sender.clone());
             runtime.spawn(async move {
                 while signals.recv().await.is_some()
-                    && sender.send_event(Event::Signal).await.is_ok()
-                {}
+                    && sender.send_event(Event::Signal { is_forwarded }).await.is_ok()
+                {
+                }
             });
         }
     }
