@@ -18,7 +18,7 @@ Each rule was taken from an explicit-state model, in which removing it gives a c
 | A candidate keeps its replica until the ledger is past its epoch. | A late `Attach` and an expiry promote an executor without state. | `Replicas::complete_block` |
 | The delta base, the terms and the revocation come from the ledger. Only a finish comes from the log. | A delta is applied to another base, or a predecessor's drain ends the match. | `Delegations::insert_promoted` |
 
-An executor that is promoted without a usable replica gives up its lease. Serving the committed state under the same number would
+An executor that is promoted without a usable replica revokes the group's members. Serving the committed state under the same number would
 drop applied transactions silently.
 
 ## Decisions

@@ -220,6 +220,7 @@ impl Engine {
             }
             LeaseEvent::Revoked(number) => {
                 self.voters.loader.mark_revoked(number);
+                self.standby.groups.lost.record_revoke(number);
                 self.unreachable.remove_report(number);
                 if let Some(index) = self.delegations.find_index(number) {
                     self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
@@ -289,6 +290,7 @@ impl Engine {
             checkpointer.report_demand(&mut context);
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
             self.schedule_renewal(now);
+            self.revoke_lost_members(height, now);
             self.revoke_unreachable(height, now);
             self.end_refused_delegations(height, now);
         }

@@ -3,10 +3,14 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::wire::{CloseReason, RequestId};
-use leasehold_protocol::{Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time};
+use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
+use leasehold_protocol::wire::{CloseReason, LedgerRequest, RequestId};
+use leasehold_protocol::{
+    Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time, UnreachableRevoke,
+};
 
 use super::standby::{Replica, Standby, StandbyContext, Succession};
+use super::unreachable::sign_revoke;
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
 /// A large executor has many independent writers, and a small one may have a single writer that
@@ -145,8 +149,10 @@ impl Engine {
         }
         self.update_standby(now, |standby, context| {
             standby.replicas.handle_change(context, info);
+            let was_lost =
+                is_primary && standby.groups.lost.record_detachment(info.id, context.height);
             match is_primary {
-                true if info.epoch == info.term => {
+                true if info.epoch == info.term || was_lost => {
                     standby.groups.insert_group(context.channels, info)
                 }
                 true => standby.groups.handle_change(context, info),
@@ -204,6 +210,7 @@ impl Engine {
     pub(super) fn leave_groups(&mut self, now: Time) {
         self.standby.groups.list_ids().into_iter().for_each(|id| self.hand_over_group(id, now));
         self.update_standby(now, |standby, context| standby.replicas.discard_all(context));
+        self.standby.groups.lost = Default::default();
     }
 
     /// Serves the members of a group in which the block at `height` promoted this executor.
@@ -216,14 +223,24 @@ impl Engine {
     ) {
         let Some((standby, mut context)) = self.borrow_standby(now) else { return };
         let inherited = standby.replicas.take_promoted(&mut context, info);
-        if inherited.is_none() && (!members.is_empty() || info.standby.is_some()) {
-            // Serving the committed state would silently drop applied transactions. The expiry of
-            // this lease rolls them back, and tells their clients.
-            tracing::error!(group = %info.id, "promoted without a replica; giving up the lease");
-            return self.abandon_lease(now);
+        if inherited.is_none() && info.standby.is_some() {
+            standby.groups.lost.record_switch(info.id);
+        } else {
+            standby.groups.insert_group(context.channels, info);
         }
-        standby.groups.insert_group(context.channels, info);
-        let Some((replica, old_primary)) = inherited else { return };
+        let Some((replica, old_primary)) = inherited else {
+            if !members.is_empty() {
+                tracing::error!(group = %info.id, member_count = members.len(), "promoted without a replica");
+            }
+            for PromotedMember { notice, is_revoked, .. } in members {
+                context.voters.loader.skip_grant(notice);
+                standby.groups.lost.insert_member(info.id, notice.number, height);
+                if is_revoked {
+                    standby.groups.lost.record_revoke(notice.number);
+                }
+            }
+            return;
+        };
         if info.standby.is_some() {
             context.counters.switches += 1;
             let (predecessor, indexes) =
@@ -244,6 +261,30 @@ impl Engine {
         self.update_standby(now, |standby, context| {
             standby.groups.remove_unadopted(context, info.id)
         });
+    }
+
+    /// Follows each block.
+    pub(super) fn revoke_lost_members(&mut self, height: Height, now: Time) {
+        let Some(lease) = self.lease.get_id() else { return };
+        if self.standby.groups.lost.is_revoke_overdue(height) {
+            tracing::error!("cannot revoke a delegation without a replica; giving up the lease");
+            return self.abandon_lease(now);
+        }
+        let numbers = self.standby.groups.lost.list_due_revokes();
+        let max_length =
+            self.delegations.get_budget().max_delegations_per_write.min(ITEMS_PER_WRITE);
+        for numbers in numbers.chunks(max_length as usize) {
+            // A promotion names the owners only as a set. A revoke for another one uses no budget.
+            for &owner in self.delegations.write_prefixes.keys() {
+                let revoke =
+                    UnreachableRevoke { lease, owner, height, numbers: Some(numbers.into()) };
+                let transaction = sign_revoke(&self.config, revoke, MAX_LEASE_TTL_BLOCKS).encoding;
+                self.voters.send_urgent(|id| LedgerRequest::Relay {
+                    id,
+                    transaction: transaction.clone(),
+                });
+            }
+        }
     }
 
     /// The clients of `member_count` delegations are paused until they have opened them here. Loading

@@ -30,6 +30,10 @@ impl Engine {
             self.voters.loader.add_grant(height, notice);
         } else {
             self.voters.loader.skip_grant(notice);
+            let lost = &mut self.standby.groups.lost;
+            if let Some(group) = notice.group.filter(|&group| lost.is_switched(group)) {
+                lost.insert_member(group, notice.number, height);
+            }
         }
     }
 
@@ -136,6 +140,7 @@ impl Engine {
         reason: &CloseReason,
     ) -> Option<Delegation> {
         self.voters.loader.cancel_load(number);
+        self.standby.groups.lost.remove_member(number);
         let index = self.delegations.find_index(number)?;
         self.channels.close_delegation(&mut self.delegations, index, reason);
         let delegation = self.delegations.remove(index);

@@ -141,6 +141,14 @@ impl Cluster {
         self.close_links(|link| link.primary == index || link.standby == index);
     }
 
+    /// Delivers a record that no replica can apply on each stream to `standby`.
+    pub fn corrupt_replicas(&mut self, standby: usize) {
+        let Fixture { engine, now, .. } = &mut self.executors[standby];
+        for link in self.links.iter().filter(|link| link.standby == standby) {
+            engine.handle_client_payload(link.connection, &[0xff; 16], Duration::ZERO, *now);
+        }
+    }
+
     pub fn reset_streams(&mut self) {
         self.close_links(|_| true);
     }

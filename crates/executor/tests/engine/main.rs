@@ -17,6 +17,7 @@ mod programs;
 mod reads;
 mod refusals;
 mod replays;
+mod replicas;
 mod slow_streams;
 mod standby;
 mod subscriptions;

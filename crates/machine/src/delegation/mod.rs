@@ -299,7 +299,8 @@ impl DelegationMachine {
     }
 
     /// Refuses all later transactions. It has no log entry, because the ledger's row also tells a
-    /// replica of a timeout or a revocation, and a move concerns only this executor.
+    /// replica of a timeout or a revocation, and a move or a program's failure concerns only this
+    /// executor.
     pub fn stop_applying(&mut self, ending: Ending) {
         // A client has been told of a finish, and a timeout is terminal. Only a move yields.
         if matches!(self.get_ending(), None | Some(Ending::Moved)) {
@@ -307,11 +308,11 @@ impl DelegationMachine {
         }
     }
 
-    /// Undoes `stop_applying` on a promoted replica, unless a transaction finished the delegation.
-    /// Returns whether one did.
+    /// Undoes `stop_applying` at a change of roles, so that both replicas have only the ending that
+    /// their log implies. Returns whether a transaction finished the delegation.
     pub fn resume_applying(&mut self) -> bool {
         self.ending.take_if(|ending| {
-            matches!(**ending, Ending::Moved | Ending::Revoked | Ending::TimedOut)
+            !matches!(**ending, Ending::Finished { .. } | Ending::FinishedWithCredits { .. })
         });
         self.ending.is_some()
     }

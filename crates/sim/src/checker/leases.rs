@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::{
-    Answer, Assignment, Continuation, DelegationInfo, DelegationNumber, End, EndReason, Height,
-    LeaseId, Query, Time,
+    Answer, Continuation, DelegationInfo, DelegationNumber, End, EndReason, Height, LeaseId, Query,
+    Time,
 };
 
 use super::Checker;
@@ -36,12 +36,6 @@ struct Silence {
     min_margin: Duration,
 }
 
-struct DrainExit {
-    height: Height,
-    /// The executor could not tell the ledger of its drain.
-    is_suspended: bool,
-}
-
 #[derive(Default)]
 pub struct LeaseHistory {
     delegation_count: u64,
@@ -54,8 +48,8 @@ pub struct LeaseHistory {
     held_leases: BTreeSet<LeaseId>,
     /// The last height at which each executor had a fault, by name.
     fault_heights: BTreeMap<String, Height>,
-    /// The leases whose executor exited after a drain.
-    drain_exits: BTreeMap<LeaseId, DrainExit>,
+    /// The leases whose executor exited after a drain of which it could not tell the ledger.
+    suspended_exits: BTreeSet<LeaseId>,
     silences: BTreeMap<LeaseId, Silence>,
 }
 
@@ -143,22 +137,12 @@ impl Checker {
     }
 
     pub fn record_drain_exit(&mut self, lease: LeaseId, is_suspended: bool) {
-        self.leases
-            .drain_exits
-            .insert(lease, DrainExit { height: self.get_height(), is_suspended });
+        self.leases.suspended_exits.extend(is_suspended.then_some(lease));
     }
 
-    /// The ledger may still place delegations on a lease that it does not know to be draining. It
-    /// also promotes a standby that exited without a replica, if the primary's lease expires first.
+    /// The ledger may still place delegations on a lease that it does not know to be draining.
     fn is_received_after_exit(&self, delegation: &DelegationInfo) -> bool {
-        let Assignment { number, lease, .. } = delegation.assignment;
-        self.leases.drain_exits.get(&lease).is_some_and(|exit| {
-            let first_state =
-                self.get_state_at(delegation.assignment.start_height.max(exit.height));
-            exit.is_suspended
-                || super::find_delegation(first_state, number)
-                    .is_some_and(|it| it.assignment.lease != lease)
-        })
+        self.leases.suspended_exits.contains(&delegation.assignment.lease)
     }
 
     /// Called when an executor has applied a transaction under `lease`.

@@ -8,6 +8,7 @@ use leasehold_protocol::{Error, GroupChange, GroupId, GroupInfo, GroupReport, Le
 
 use super::candidates::Candidates;
 use super::group::Group;
+use super::lost_members::LostMembers;
 use super::monitor::{Isolation, LedgerPing, PeerMonitor};
 use super::stream::{Phase, Stream, StreamAction, StreamConnections};
 use super::switch::Switches;
@@ -32,6 +33,7 @@ pub(in crate::engine) struct Groups {
     pub(super) switches: Switches,
     pub(super) connections: StreamConnections,
     candidates: Candidates,
+    pub lost: LostMembers,
     /// When each group was last handed over because no writer reached it.
     handover_times: BTreeMap<GroupId, Time>,
     /// A copy's window may have room.
@@ -111,6 +113,7 @@ impl Groups {
         if !is_deposed && self.groups.get(&id).is_some_and(|group| !group.members.is_empty()) {
             return;
         }
+        self.lost.remove_group(id);
         let Some(mut group) = self.groups.remove(&id) else { return };
         if !is_deposed {
             let streams = [group.standby.take(), group.candidate.take()];
@@ -189,6 +192,7 @@ impl Groups {
     ) {
         if let Some(report) = report
             && let Some(group) = self.groups.get_mut(&report.info.id)
+            && !self.lost.has_members(report.info.id)
         {
             let answer = (id, &report.candidates[..]);
             group.handle_answer(context, answer, &self.candidates, &mut self.connections);

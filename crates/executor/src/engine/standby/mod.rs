@@ -9,6 +9,7 @@ mod coalescer;
 mod flow_meter;
 mod group;
 mod groups;
+mod lost_members;
 mod monitor;
 mod receiver;
 mod replica;
