@@ -75,14 +75,11 @@ impl State {
             .filter(|lease| lease.info.executor != primary.executor);
         let mut samples: [Vec<_>; 3] = Default::default();
         for lease in usable {
-            let index = match (&lease.info.region, &primary.region) {
-                (own, other) if own == other => {
-                    (lease.info.get_host() == primary.get_host()).into()
-                }
-                (Some(_), Some(_)) if !group.allows_remote_standby => continue,
-                _ => 2,
-            };
-            samples[index].push(lease);
+            let regions = lease.info.region.as_ref().zip(primary.region.as_ref());
+            if regions.is_some_and(|(own, other)| own != other) && !group.allows_remote_standby {
+                continue;
+            }
+            samples[lease.info.rank_location(&primary.region, &primary.address)].push(lease);
             if samples[0].len() == MAX_RANKED_LEASES || samples[1].len() == MAX_SAME_HOST_LEASES {
                 break;
             }

@@ -195,6 +195,15 @@ impl LeaseInfo {
     pub fn get_host(&self) -> &str {
         parse_address_host(&self.address)
     }
+
+    /// Ranks its location for a standby of the executor with `region` and `address`: 0 on another
+    /// host of that region, 1 on the same host, and 2 elsewhere.
+    pub fn rank_location(&self, region: &Option<String>, address: &str) -> usize {
+        match self.region == *region {
+            true => (self.get_host() == parse_address_host(address)).into(),
+            false => 2,
+        }
+    }
 }
 
 /// Chooses the lease of a new delegation. Without a usable named executor, the ledger does.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use leasehold_executor::engine::{ConnectionId, StreamAction, StreamId};
+use leasehold_executor::engine::{ConnectionId, Engine, EngineConfig, StreamAction, StreamId};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::*;
 
@@ -33,6 +33,10 @@ pub struct Cluster {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The bandwidth of one queue that all streams share.
     pub stream_bytes_per_step: Option<usize>,
+    /// The time that each connection attempt takes.
+    pub connect_delay: Duration,
+    /// Each has its primary, and the time at which it is carried out.
+    delayed_actions: Vec<(usize, StreamAction, Time)>,
     pub payload_count: usize,
     sent_bytes: usize,
     carried_bytes: usize,
@@ -41,14 +45,27 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(executor_count: usize) -> Self {
-        let executors =
-            (1..=executor_count).map(|n| Fixture::create(Budget::default(), n)).collect();
+        Self::with_configs(executor_count, |_, _| {})
+    }
+
+    /// `configure` receives each executor's index. It must keep the port of its address.
+    pub fn with_configs(executor_count: usize, configure: fn(usize, &mut EngineConfig)) -> Self {
+        let create_fixture = |index: usize| {
+            let mut config = create_config(index + 1, 1);
+            configure(index, &mut config);
+            let mut fixture = Fixture::create(Budget::default(), index + 1);
+            fixture.engine = Engine::new(config);
+            fixture
+        };
+        let executors = (0..executor_count).map(create_fixture).collect();
         let mut cluster = Self {
             executors,
             holds_streams: false,
             holds_answers: false,
             blocked_links: BTreeSet::new(),
             stream_bytes_per_step: None,
+            connect_delay: Duration::ZERO,
+            delayed_actions: Vec::new(),
             payload_count: 0,
             sent_bytes: 0,
             carried_bytes: 0,
@@ -167,8 +184,19 @@ impl Cluster {
             while !self.executors[primary].is_paused
                 && let Some(action) = self.executors[primary].engine.poll_stream_action()
             {
-                self.run_action(primary, action);
+                match action {
+                    StreamAction::Connect { .. } if !self.connect_delay.is_zero() => {
+                        let time = self.executors[primary].now + self.connect_delay;
+                        self.delayed_actions.push((primary, action, time));
+                    }
+                    _ => self.run_action(primary, action),
+                }
             }
+        }
+        let now = self.executors[0].now;
+        while let Some(index) = self.delayed_actions.iter().position(|it| it.2 <= now) {
+            let (primary, action, _) = self.delayed_actions.remove(index);
+            self.run_action(primary, action);
         }
         let mut closed = Vec::new();
         for link in &mut self.links {

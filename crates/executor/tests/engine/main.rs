@@ -20,6 +20,7 @@ mod replays;
 mod replicas;
 mod slow_streams;
 mod standby;
+mod standby_placement;
 mod subscriptions;
 mod switches;
 mod timers;

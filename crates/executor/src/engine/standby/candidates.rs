@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use leasehold_protocol::{LeaseId, LeaseInfo, Time};
 
+use super::{MAX_SETUP_TIMEOUT_PERIODS, SETUP_TIMEOUT_PERIODS};
+
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(16);
 /// A lease that has not failed for this long starts again at `MIN_BACKOFF`.
@@ -30,6 +32,13 @@ impl Candidates {
             None => MIN_BACKOFF,
         };
         self.failures.insert(lease, Failure { time: now, backoff });
+    }
+
+    /// Doubles with each recent failure, because the executor may only be distant.
+    pub fn get_setup_timeout_periods(&self, lease: LeaseId) -> u32 {
+        let backoff = self.failures.get(&lease).map(|failure| failure.backoff);
+        let factor = backoff.map_or(1, |it| 2 * it.div_duration_f32(MIN_BACKOFF) as u32);
+        MAX_SETUP_TIMEOUT_PERIODS.min(SETUP_TIMEOUT_PERIODS * factor)
     }
 
     /// A dead executor stays a candidate until its lease expires, so one that has failed is

@@ -20,6 +20,10 @@ use crate::engine::state::delegations::DelegationIndex;
 const COPY_SLICE_BYTES: usize = 96 * 1024;
 /// Separates the queries of a group that has no usable candidate.
 const QUERY_INTERVAL_PERIODS: u32 = 20;
+/// Separates the queries for a standby in a better location: 4 s, doubling after each attempt up to
+/// 64 s, because the better executor may lack room for the copy.
+const RELOCATION_INTERVAL_PERIODS: u32 = 160;
+const MAX_RELOCATION_DOUBLINGS: u32 = 4;
 /// A standby that asks to leave is detached after these 15 s, also if it has no replacement yet.
 const MAX_LEAVING_PERIODS: u32 = 600;
 
@@ -44,6 +48,9 @@ pub(super) struct Group {
     /// The ledger is asked for candidates once `query_wait_periods` is 0.
     query: Option<RequestId>,
     query_wait_periods: u32,
+    /// The same for a better location of the present standby, and the attempts to reach one.
+    relocation_wait_periods: u32,
+    relocation_count: u32,
     pub plan: SwitchPlan,
     writer_probe: Option<WriterProbe>,
     /// No writer reaches this executor, so the present standby is asked to take over.
@@ -61,6 +68,8 @@ impl Group {
             request: Request::None,
             query: None,
             query_wait_periods: 0,
+            relocation_wait_periods: RELOCATION_INTERVAL_PERIODS,
+            relocation_count: 0,
             plan: SwitchPlan::default(),
             writer_probe: None,
             is_handing_over: false,
@@ -149,6 +158,15 @@ impl Group {
             && self.standby.as_ref().map_or(!is_draining, |it| it.leaving_periods.is_some())
     }
 
+    /// Returns the rank of the standby's location, if a better one should be sought.
+    fn find_improvable_rank(&self, context: &StandbyContext<'_>) -> Option<usize> {
+        let standby = self
+            .standby
+            .as_ref()
+            .filter(|_| self.is_settled() && self.plan.target.is_none() && !context.is_draining)?;
+        Some(context.rank_location(&standby.receiver)).filter(|&rank| rank > 0)
+    }
+
     /// Ignores the answer to any query but its own.
     pub fn handle_answer(
         &mut self,
@@ -157,12 +175,23 @@ impl Group {
         candidates: &Candidates,
         connections: &mut StreamConnections,
     ) {
-        if self.query.take_if(|query| *query == id).is_none() || !self.needs_candidate(false) {
+        if self.query.take_if(|query| *query == id).is_none() {
             return;
         }
         let others = leases.iter().filter(|lease| Some(lease.id) != self.info.standby);
+        if !self.needs_candidate(false) {
+            let rank = self.find_improvable_rank(context).unwrap_or(0);
+            let better = others.filter(|lease| context.rank_location(lease) < rank);
+            if let Some(receiver) = candidates.choose_candidate(better, context.now) {
+                self.relocation_count = MAX_RELOCATION_DOUBLINGS.min(self.relocation_count + 1);
+                self.start_attempt(context, receiver.clone(), candidates, connections);
+            }
+            return;
+        }
         match (candidates.choose_candidate(others, context.now), &mut self.standby) {
-            (Some(receiver), _) => self.start_attempt(context, receiver.clone(), connections),
+            (Some(receiver), _) => {
+                self.start_attempt(context, receiver.clone(), candidates, connections)
+            }
             (None, Some(leaving)) => leaving.leaving_periods = Some(MAX_LEAVING_PERIODS),
             (None, None) => {}
         }
@@ -172,10 +201,12 @@ impl Group {
         &mut self,
         context: &StandbyContext<'_>,
         receiver: LeaseInfo,
+        candidates: &Candidates,
         connections: &mut StreamConnections,
     ) {
         let open = context.sign_open(self.info.id, self.get_next_epoch(), receiver.id);
-        self.candidate = Some(connections.connect_stream(receiver, open));
+        let timeout_periods = candidates.get_setup_timeout_periods(receiver.id);
+        self.candidate = Some(connections.connect_stream(receiver, open, timeout_periods));
     }
 
     pub fn get_next_epoch(&self) -> GroupEpoch {
@@ -208,6 +239,11 @@ impl Group {
         if self.query_wait_periods == 0 && self.needs_candidate(context.is_draining) {
             self.query = Some(context.query_group(self.info.id));
             self.query_wait_periods = QUERY_INTERVAL_PERIODS;
+        }
+        self.relocation_wait_periods = self.relocation_wait_periods.saturating_sub(1);
+        if self.relocation_wait_periods == 0 && self.find_improvable_rank(context).is_some() {
+            self.query = Some(context.query_group(self.info.id));
+            self.relocation_wait_periods = RELOCATION_INTERVAL_PERIODS << self.relocation_count;
         }
         let height = if self.is_handing_over { Height::ZERO } else { context.handover_height };
         let gate = self.get_gate(context.channels);
@@ -277,6 +313,9 @@ impl Group {
         (self.info, self.request, self.query, self.query_wait_periods) =
             (info, Request::None, None, 0);
         self.is_handing_over &= self.standby.is_some();
+        if self.standby.as_ref().is_none_or(|it| context.rank_location(&it.receiver) == 0) {
+            self.relocation_count = 0;
+        }
         let standby = self.standby.as_ref().map(|Stream { receiver, .. }| StandbyAddress {
             group: info.id,
             term: info.term,

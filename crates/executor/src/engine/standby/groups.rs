@@ -32,7 +32,7 @@ pub(in crate::engine) struct Groups {
     pub(super) groups: BTreeMap<GroupId, Group>,
     pub(super) switches: Switches,
     pub(super) connections: StreamConnections,
-    candidates: Candidates,
+    pub(super) candidates: Candidates,
     pub lost: LostMembers,
     /// When each group was last handed over because no writer reached it.
     handover_times: BTreeMap<GroupId, Time>,

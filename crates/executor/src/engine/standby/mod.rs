@@ -23,7 +23,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
 use leasehold_protocol::wire::{LedgerRequest, OpenStream, RequestId};
 use leasehold_protocol::{
-    Body, Consistency, GroupChange, GroupEpoch, GroupId, Height, LeaseId, Query, Time, Transaction,
+    Body, Consistency, GroupChange, GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, Query, Time,
+    Transaction,
 };
 
 use self::groups::Groups;
@@ -45,6 +46,8 @@ use super::{Counters, EngineConfig};
 const PERIOD: Duration = Duration::from_millis(25);
 /// For a query, a connection attempt, and progress in the copying of a group.
 const SETUP_TIMEOUT_PERIODS: u32 = 40;
+/// The same after failed attempts, and where giving up early gains nothing.
+const MAX_SETUP_TIMEOUT_PERIODS: u32 = 160;
 /// A change that the feed has not shown is submitted again after each block, or this long.
 const RESUBMIT_INTERVAL: Duration = Duration::from_millis(500);
 const CHANGE_VALIDITY_BLOCKS: u64 = 10;
@@ -72,6 +75,10 @@ impl StandbyContext<'_> {
         let (consistency, query) = (Consistency::Linearizable, Query::Group(group));
         self.voters.send_to_leader(LedgerRequest::Query { id, consistency, query });
         id
+    }
+
+    fn rank_location(&self, lease: &LeaseInfo) -> usize {
+        lease.rank_location(&self.config.region, &self.config.address)
     }
 
     fn sign_open(&self, group: GroupId, number: GroupEpoch, receiver: LeaseId) -> OpenStream {

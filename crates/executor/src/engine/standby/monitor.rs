@@ -14,7 +14,7 @@ use leasehold_protocol::{Consistency, Query, Time, parse_address_host};
 use super::StandbyContext;
 
 /// After this many periods without its peer, an executor may ask.
-pub(super) const TIMEOUT_PERIODS: u32 = 10;
+const TIMEOUT_PERIODS: u32 = 10;
 /// After delays that ended, the timeout is twice the longest, up to this much. A congested network
 /// delays all peers alike, and a failover would only add a copy to it.
 const MAX_TIMEOUT_PERIODS: u32 = 40;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamAcknowledgement, StreamStatus};
 use leasehold_protocol::{Error, GroupEpoch, GroupId, Height, LeaseInfo, Time};
 
-use super::monitor::{Isolation, LedgerPing, PeerMonitor, TIMEOUT_PERIODS};
+use super::monitor::{Isolation, LedgerPing, PeerMonitor};
 use super::replica::Replica;
 use super::{SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
@@ -210,7 +210,7 @@ impl Receiver {
     }
 
     pub fn is_awaiting_marker(&self) -> bool {
-        self.marker_wait_periods.is_some_and(|count| count < TIMEOUT_PERIODS)
+        self.marker_wait_periods.is_some_and(|count| count < self.monitor.get_timeout_periods())
             && self.phase == Phase::Acknowledging
             && self.connection.is_some()
             && !self.replica.has_marker

@@ -1,5 +1,6 @@
 //! The groups that this executor stands by for: accepting their streams, and taking them over.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use leasehold_protocol::wire::{OpenStream, RequestId, StreamStatus};
@@ -12,7 +13,7 @@ use super::groups::Groups;
 use super::monitor::{Isolation, LedgerPing, PeerMonitor};
 use super::receiver::{Phase, Receiver};
 use super::replica::Replica;
-use super::{SETUP_TIMEOUT_PERIODS, StandbyContext};
+use super::{MAX_SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
 
 /// Anyone can send `OpenStream`, and each one costs the ledger a query.
@@ -57,6 +58,24 @@ impl Replicas {
 
     fn is_unavailable(&self, context: &StandbyContext<'_>) -> bool {
         context.is_draining || self.count_value_bytes() > context.config.capacity_bytes
+    }
+
+    /// Returns the groups without which the other replicas fit into `capacity_bytes`. Candidates
+    /// yield first, and then the largest replicas.
+    fn list_excess_groups(&self, context: &StandbyContext<'_>) -> Vec<GroupId> {
+        let mut excess_bytes =
+            self.count_value_bytes().saturating_sub(context.config.capacity_bytes);
+        if excess_bytes == 0 {
+            return Vec::new();
+        }
+        let mut receivers: Vec<_> =
+            self.receivers.iter().filter(|(_, it)| it.replica.value_bytes > 0).collect();
+        receivers.sort_by_key(|(_, it)| (it.is_attached, Reverse(it.replica.value_bytes)));
+        let excess = receivers.into_iter().take_while(|(_, receiver)| {
+            let remaining_bytes = excess_bytes.saturating_sub(receiver.replica.value_bytes);
+            std::mem::replace(&mut excess_bytes, remaining_bytes) > 0
+        });
+        excess.map(|(&group, _)| group).collect()
     }
 
     pub(super) fn iterate_changes(&self) -> impl Iterator<Item = GroupChange> {
@@ -160,11 +179,14 @@ impl Replicas {
         connection: ConnectionId,
         payload: &[u8],
     ) {
-        let is_unavailable = self.is_unavailable(context);
-        let result = match self.receivers.values_mut().find(|it| it.connection == Some(connection))
+        let excess_groups = self.list_excess_groups(context);
+        let result = match self.receivers.iter_mut().find(|it| it.1.connection == Some(connection))
         {
             None => Err(Error::Invalid("the stream has not been accepted".to_owned())),
-            Some(receiver) => receiver.handle_payload(context, payload, is_unavailable),
+            Some((group, receiver)) => {
+                let is_unavailable = context.is_draining || excess_groups.contains(group);
+                receiver.handle_payload(context, payload, is_unavailable)
+            }
         };
         if let Err(error) = result {
             context.channels.disconnect_client(context.delegations, connection, error);
@@ -211,15 +233,17 @@ impl Replicas {
     pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {
         self.pending.retain(|_, pending| {
             pending.period_count += 1;
-            let is_late = pending.period_count > SETUP_TIMEOUT_PERIODS;
+            let is_late = pending.period_count > MAX_SETUP_TIMEOUT_PERIODS;
             if let Some(connection) = pending.connection.filter(|_| is_late) {
                 let error = Error::Unavailable("the ledger did not confirm the stream".to_owned());
                 context.channels.disconnect_client(context.delegations, connection, error);
             }
             !is_late
         });
-        let is_unavailable = self.is_unavailable(context);
-        self.receivers.values_mut().for_each(|it| it.run_period(context, is_unavailable));
+        let excess_groups = self.list_excess_groups(context);
+        for (group, receiver) in &mut self.receivers {
+            receiver.run_period(context, context.is_draining || excess_groups.contains(group));
+        }
     }
 
     /// Follows the events of a block.

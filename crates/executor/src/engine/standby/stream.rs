@@ -43,12 +43,18 @@ pub(super) struct StreamConnections {
 }
 
 impl StreamConnections {
-    pub fn connect_stream(&mut self, receiver: LeaseInfo, open: OpenStream) -> Stream {
+    pub fn connect_stream(
+        &mut self,
+        receiver: LeaseInfo,
+        open: OpenStream,
+        setup_timeout_periods: u32,
+    ) -> Stream {
         self.last_id += 1;
         let (id, address) = (self.last_id, receiver.address.clone());
         self.open_ids.push(id);
         self.actions.push_back(StreamAction::Connect { id, address });
-        Stream::new(id, receiver, encode_value(&ExecutorRequest::OpenStream(Box::new(open))))
+        let request = encode_value(&ExecutorRequest::OpenStream(Box::new(open)));
+        Stream { setup_timeout_periods, ..Stream::new(id, receiver, request) }
     }
 
     /// Returns a stream to `receiver` that will never be acknowledged.
@@ -85,6 +91,8 @@ pub(super) struct Stream {
     pub phase: Phase,
     /// The `OpenStream` that is still to be sent.
     request: Vec<u8>,
+    /// The longest silence until the end of the copy.
+    setup_timeout_periods: u32,
     pub monitor: PeerMonitor,
     pub meter: FlowMeter,
     coalescer: Coalescer,
@@ -104,6 +112,7 @@ impl Stream {
             receiver,
             phase: Phase::Connecting,
             request,
+            setup_timeout_periods: SETUP_TIMEOUT_PERIODS,
             monitor: PeerMonitor::default(),
             meter: FlowMeter::new(),
             coalescer: Coalescer::default(),
@@ -115,7 +124,10 @@ impl Stream {
     }
 
     pub fn handle_connected(&mut self) {
-        self.phase = self.phase.max(Phase::Opening);
+        if self.phase == Phase::Connecting && !self.is_closed {
+            // The handshake is progress, so `OpenStream` gets a timeout of its own.
+            (self.phase, self.monitor) = (Phase::Opening, PeerMonitor::default());
+        }
     }
 
     /// Returns the time until which it keeps output back. A stream has no `gate` before the switch
@@ -227,7 +239,7 @@ impl Stream {
     /// Whether outputs wait for this stream, and will for long.
     pub fn is_stalled(&self) -> bool {
         self.phase > Phase::Copying
-            && (self.is_silent() || self.meter.get_lag_periods() >= STALL_LAG_PERIODS)
+            && (self.is_silent() || self.meter.get_queue_periods() >= STALL_LAG_PERIODS)
     }
 
     pub fn is_congested(&self) -> bool {
@@ -238,7 +250,7 @@ impl Stream {
     pub fn has_candidate_failed(&self) -> bool {
         let timeout_periods = match self.phase {
             phase if phase > Phase::Copying => self.monitor.get_timeout_periods(),
-            _ => SETUP_TIMEOUT_PERIODS,
+            _ => self.setup_timeout_periods,
         };
         self.is_closed
             || self.leaving_periods.is_some()

@@ -22,7 +22,7 @@ use super::group::Group;
 use super::groups::Groups;
 use super::monitor::LedgerPing;
 use super::stream::{Phase, Stream};
-use super::{SETUP_TIMEOUT_PERIODS, Standby, StandbyContext};
+use super::{MAX_SETUP_TIMEOUT_PERIODS, Standby, StandbyContext};
 use crate::engine::clients::gate::{GateIndex, Membership};
 use crate::engine::state::delegations::DelegationIndex;
 
@@ -135,7 +135,7 @@ impl Switches {
 impl Standby {
     /// Starts the next step of each planned switch, in both roles.
     pub(super) fn advance_switches(&mut self, context: &mut StandbyContext<'_>) {
-        let Groups { groups, switches, connections, .. } = &mut self.groups;
+        let Groups { groups, switches, connections, candidates, .. } = &mut self.groups;
         if context.is_draining {
             switches.drain_height.get_or_insert(context.height);
         }
@@ -143,13 +143,13 @@ impl Standby {
         switches.prepared.retain(|&id, PreparedSwitch { stream, epoch, .. }| {
             stream.monitor.count_period();
             let is_late = stream.phase < Phase::Accepted
-                && stream.monitor.get_silent_periods() >= SETUP_TIMEOUT_PERIODS;
+                && stream.monitor.get_silent_periods() >= MAX_SETUP_TIMEOUT_PERIODS;
             !is_late && !stream.is_closed && self.replicas.is_standby(id, *epoch)
         });
         while let Some((primary, open)) = self.replicas.poll_switch_request(context) {
             let epoch = GroupEpoch(open.number.0 - 1);
             (switches.prepared.entry(open.group)).or_insert_with(|| PreparedSwitch {
-                stream: connections.connect_stream(primary, open),
+                stream: connections.connect_stream(primary, open, MAX_SETUP_TIMEOUT_PERIODS),
                 epoch,
                 is_ready: false,
             });
@@ -157,7 +157,7 @@ impl Standby {
         for group in groups.values_mut().filter(|group| group.is_settled()) {
             match &group.plan.target {
                 Some((target, _)) if Some(target.id) != group.info.standby => {
-                    group.start_attempt(context, target.clone(), connections);
+                    group.start_attempt(context, target.clone(), candidates, connections);
                 }
                 Some((_, Role::Standby)) => group.plan.target = None,
                 _ => {}

@@ -1,0 +1,77 @@
+//! Which executor becomes a group's standby, and which stays one.
+
+use std::time::Duration;
+
+use leasehold_executor::engine::EngineConfig;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+use crate::fixture::*;
+use crate::standby::PRIMARY;
+
+fn find_standby(cluster: &Cluster, assignment: Assignment) -> Option<usize> {
+    cluster.get_group(assignment).standby.map(|lease| cluster.find_executor(lease))
+}
+
+fn delegate_to(cluster: &mut Cluster, name: &str, executor: usize) -> Assignment {
+    let placement = Placement {
+        executor: Some(format!("executor-{}", executor + 1)),
+        allows_remote_standby: true,
+        ..Placement::default()
+    };
+    let delegate = Delegate { has_standby: true, placement, ..create_delegate(name, 1) };
+    match cluster.submit(Body::Delegate(delegate)) {
+        Effect::Delegated { assignment, .. } => assignment,
+        effect => panic!("expected Delegated, not {effect:?}"),
+    }
+}
+
+#[test]
+fn relocates_a_standby_when_another_host_or_its_own_region_returns() {
+    let configurations: [fn(usize, &mut EngineConfig); 2] = [
+        |index, config| config.address = format!("host-{}:{}", index / 2, index + 1),
+        |index, config| config.region = Some(["eu", "us", "eu"][index].to_owned()),
+    ];
+    for configure in configurations {
+        let mut cluster = Cluster::with_configs(3, configure);
+        cluster.blocked_links.insert((PRIMARY, 2));
+        let assignment = delegate_to(&mut cluster, "m", PRIMARY);
+        cluster.run_blocks(7);
+        assert_eq!(find_standby(&cluster, assignment), Some(1));
+        cluster.blocked_links.clear();
+        for _ in 0..40 {
+            cluster.run_blocks(1);
+            assert!(find_standby(&cluster, assignment).is_some());
+        }
+        assert_eq!(find_standby(&cluster, assignment), Some(2));
+    }
+}
+
+#[test]
+fn keeps_the_replicas_that_fit_when_another_exceeds_the_capacity() {
+    let mut cluster = Cluster::with_configs(3, |index, config| {
+        if index == 2 {
+            (config.address, config.capacity_bytes) = ("other-host:3".to_owned(), 10_000);
+        }
+    });
+    let [small, large] = [("m", 0), ("n", 1)].map(|it| delegate_to(&mut cluster, it.0, it.1));
+    cluster.run_blocks(2);
+    let group = cluster.get_group(small);
+    assert_eq!([small, large].map(|it| find_standby(&cluster, it)), [Some(2); 2]);
+    for (executor, assignment, length) in [(0, small, 10), (1, large, 20_000)] {
+        let mut writer = cluster.open_channel(executor, create_open(assignment)).unwrap().0;
+        cluster.apply_put(executor, &mut writer, &vec![1; length]);
+    }
+    cluster.run_blocks(60);
+    assert_eq!((cluster.get_group(small), find_standby(&cluster, large)), (group, Some(0)));
+}
+
+#[test]
+fn attaches_a_standby_whose_connection_takes_longer_than_the_first_timeout() {
+    let mut cluster = Cluster::new(2);
+    cluster.connect_delay = Duration::from_millis(2500);
+    let assignment = cluster.delegate("m");
+    cluster.run_blocks(30);
+    assert_eq!(find_standby(&cluster, assignment), Some(1));
+}
