@@ -39,6 +39,12 @@ pub struct Fixture {
     pub drops_responses: bool,
     /// The link to this voter is too slow for what it holds, so further requests do not arrive.
     pub stalled_voter: Option<NodeIndex>,
+    /// Messages to and from these voters are lost, and the others forward to the leader.
+    pub cut_voters: Vec<NodeIndex>,
+    /// This follower shows the chain only up to this height.
+    pub lagging_voter: Option<(NodeIndex, Height)>,
+    /// The voters of all connection attempts.
+    pub connect_attempts: Vec<NodeIndex>,
     /// Commits are kept in `held_commits` instead of entering a block.
     pub holds_commits: bool,
     pub holds_feed: bool,
@@ -116,6 +122,9 @@ impl Fixture {
             is_partitioned: false,
             drops_responses: false,
             stalled_voter: None,
+            cut_voters: Vec::new(),
+            lagging_voter: None,
+            connect_attempts: Vec::new(),
             holds_commits: false,
             holds_feed: false,
             holds_grants: false,
@@ -227,7 +236,23 @@ impl Fixture {
         self.respond(self.leader, LedgerResponse::WriteCredit(credit));
     }
 
-    fn respond(&mut self, node: NodeIndex, response: LedgerResponse) {
+    pub fn find_feed_source(&self) -> Option<NodeIndex> {
+        self.feed.map(|feed| feed.0)
+    }
+
+    fn get_height(&self, node: NodeIndex) -> Height {
+        let lagging = self.lagging_voter.filter(|lagging| lagging.0 == node);
+        lagging.map_or(self.state.get_height(), |lagging| lagging.1)
+    }
+
+    fn respond(&mut self, mut node: NodeIndex, response: LedgerResponse) {
+        if self.cut_voters.contains(&node) {
+            let is_forwarded =
+                matches!(response, LedgerResponse::WriteCredit(_) | LedgerResponse::Receipt { .. });
+            let mut relays = (0..VOTER_COUNT as NodeIndex).filter(|_| is_forwarded);
+            let Some(relay) = relays.find(|it| !self.cut_voters.contains(it)) else { return };
+            node = relay;
+        }
         if !self.is_partitioned && !self.drops_responses && !self.is_paused {
             self.engine.handle_ledger_response(node, response, self.now);
         }
@@ -238,12 +263,17 @@ impl Fixture {
             match action {
                 LedgerAction::Connect(node) => {
                     self.feed.take_if(|feed| feed.0 == node);
-                    if !self.is_partitioned && !self.drops_responses {
+                    self.connect_attempts.push(node);
+                    if !self.is_partitioned
+                        && !self.drops_responses
+                        && !self.cut_voters.contains(&node)
+                    {
                         self.engine.handle_ledger_connected(node, [node as u8; 16], self.now);
                     }
                 }
                 LedgerAction::Send(..) if self.is_partitioned => {}
                 LedgerAction::Send(node, _) if self.stalled_voter == Some(node) => {}
+                LedgerAction::Send(node, _) if self.cut_voters.contains(&node) => {}
                 LedgerAction::Send(node, request) => self.handle_request(node, request),
             }
         }
@@ -251,6 +281,8 @@ impl Fixture {
             && !self.drops_responses
             && !self.holds_feed
             && let Some((node, id, lease, height)) = self.feed
+            && !self.cut_voters.contains(&node)
+            && height < self.get_height(node)
             && let Some(effects) = self.blocks.get(height.0 as usize)
         {
             self.feed = Some((node, id, lease, height + 1));
@@ -261,7 +293,7 @@ impl Fixture {
     }
 
     fn handle_request(&mut self, node: NodeIndex, request: LedgerRequest) {
-        let height = self.state.get_height();
+        let height = self.get_height(node);
         let response = match request {
             LedgerRequest::Status { id } => {
                 let status = NodeStatus {
@@ -311,9 +343,11 @@ impl Fixture {
                     };
                 LedgerResponse::GrantParts { id, parts }
             }
-            // A follower forwards only in the tests of a stalled link.
+            // A follower forwards only in the tests of a stalled or cut link.
             LedgerRequest::Commit { id, .. }
-                if node != self.leader && self.stalled_voter.is_none() =>
+                if node != self.leader
+                    && self.stalled_voter.is_none()
+                    && self.cut_voters.is_empty() =>
             {
                 LedgerResponse::Received { id }
             }

@@ -18,6 +18,7 @@ mod reads;
 mod refusals;
 mod replays;
 mod replicas;
+mod routes;
 mod slow_streams;
 mod standby;
 mod standby_placement;

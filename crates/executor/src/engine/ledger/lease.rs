@@ -21,6 +21,9 @@ const INTAKE_UPDATE_DELAY: Duration = Duration::from_millis(120);
 /// A promotion that is requested this far ahead of the expiry precedes the primary's self-fence.
 const HANDOVER_BLOCKS: u64 = 5;
 
+/// Twice the interval between renewals.
+const LATE_RENEWAL_AGE: Duration = BLOCK_TIME.saturating_mul(2 * RENEWAL_BLOCKS as u32);
+
 /// What a commit means for the lease.
 #[derive(Clone, Copy)]
 pub(in crate::engine) struct Renewal {
@@ -37,6 +40,8 @@ struct Lease {
     /// The greatest `reference_height` of an included commit, or the height of the registration.
     reference_height: Height,
     expiry_height: Height,
+    /// The latest `send_time` of an included commit.
+    renewal_time: Time,
     /// `Time::MAX` unless a renewal is due.
     renew_at: Time,
     is_drain_committed: bool,
@@ -117,7 +122,7 @@ impl LeaseKeeper {
     pub fn get_deadline(&self, voters: &Voters, has_plan: bool) -> Time {
         match &self.lease {
             None if self.is_draining && !self.registration.is_pending() => Time::MAX,
-            None if !voters.has_leader() => Time::MAX,
+            None if !voters.has_relay() => Time::MAX,
             None => self.registration.get_deadline(),
             Some(lease) if lease.was_suspended => lease.get_renewal_time(has_plan),
             Some(lease) => lease.get_renewal_time(has_plan).min(lease.fence),
@@ -148,6 +153,7 @@ impl LeaseKeeper {
             fence: Time::ZERO,
             reference_height: receipt.height,
             expiry_height,
+            renewal_time: send_time,
             renew_at: Time::MAX,
             is_drain_committed: false,
             was_suspended: false,
@@ -163,6 +169,7 @@ impl LeaseKeeper {
         let block_count = expiry_height.count_since(height) as u32;
         lease.fence = lease.fence.max(renewal.send_time + SAFE_BLOCK_TIME * block_count);
         lease.reference_height = lease.reference_height.max(renewal.reference_height);
+        lease.renewal_time = lease.renewal_time.max(renewal.send_time);
         lease.expiry_height = lease.expiry_height.max(expiry_height);
         lease.is_drain_committed |= renewal.is_draining;
     }
@@ -214,6 +221,12 @@ impl LeaseKeeper {
 
     pub fn is_renewal_overdue(&self, height: Height) -> bool {
         self.lease.as_ref().is_some_and(|l| height >= l.reference_height + RENEWAL_BLOCKS + 2)
+    }
+
+    /// Also counts the time, because after a pause the known `height` can be old.
+    pub fn is_renewal_late(&self, height: Height, now: Time) -> bool {
+        self.is_renewal_overdue(height)
+            || self.lease.as_ref().is_some_and(|it| now >= it.renewal_time + LATE_RENEWAL_AGE)
     }
 
     /// Forgets a lease that has ended on the ledger, and starts to register another.

@@ -45,8 +45,8 @@ impl Registration {
     pub fn send_step(&mut self, voters: &mut Voters, now: Time) {
         self.retry_at = now + RETRY_PERIOD;
         let id = *self.request_id.get_or_insert_with(|| voters.allocate_request_id());
-        voters.send_to_leader(match &self.transaction {
-            Some((encoding, _)) => LedgerRequest::Submit { id, transaction: encoding.clone() },
+        voters.send_to_any(match &self.transaction {
+            Some((encoding, _)) => LedgerRequest::Relay { id, transaction: encoding.clone() },
             None => LedgerRequest::Query {
                 id,
                 consistency: Consistency::Linearizable,

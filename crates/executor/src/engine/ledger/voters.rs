@@ -3,7 +3,8 @@
 //! In steady state the feed comes from the leader, and nothing else is sent. Otherwise all voters
 //! are asked for their status every `PROBE_PERIOD`, and the follower that supplies the feed
 //! forwards demand and commits. Grants and commits cross the link to the feed's source, and a
-//! link to one other voter stays open so that renewals can bypass them.
+//! link to one other voter stays open so that renewals can bypass them. While the lease's renewal
+//! is late, each one goes through every voter, because any single path may be the faulty one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,12 @@ use crate::engine::LedgerAction;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(200);
 const FEED_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(2);
+/// Replaces `PROBE_PERIOD` while the feed delivers blocks, because probes load a slow link.
+const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
+/// A voter lags if it is more than this far behind a height that another had reported earlier.
+const MAX_LAG_BLOCKS: u64 = 2;
+/// A working follower stays the route until the leader's link has been prompt for this long.
+const PROBATION_TIME: Duration = Duration::from_secs(10);
 /// Lets another voter supply the blocks that this one no longer has.
 const FEED_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// A silent link is replaced, because TCP's own retransmissions back off beyond a lease.
@@ -29,6 +36,10 @@ const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Any message on a very slow link looks like silence, so the timeout of an established link doubles
 /// up to this many times until it delivers something.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// A connection attempt takes those of TCP, TLS and `Hello`, and may need a name lookup.
+const CONNECT_ROUND_TRIPS: u32 = 5;
+/// Until a round trip has been measured, the timeout of an attempt doubles up to this many times.
+const MAX_CONNECT_DOUBLINGS: u32 = 2;
 /// A follower may hear the leader and not reach it. While a renewal is overdue, each follower gets
 /// this long to forward one.
 const FORWARD_TIMEOUT: Duration = Duration::from_millis(900);
@@ -39,7 +50,16 @@ struct Link {
     nonce: Option<[u8; 16]>,
     /// The start of the connection attempt or of the status request that is unanswered.
     pending_since: Option<Time>,
+    /// When the unanswered status request left, and the greatest height that was known then.
+    status_request: Option<(Time, Height)>,
     timeout_count: u32,
+    /// The connection attempts that have timed out since the last one that succeeded.
+    connect_timeout_count: u32,
+    is_lagging: bool,
+    /// The link was slow or silent while the feed worked.
+    probation_until: Time,
+    /// The voter is a follower that knows a leader.
+    can_relay: bool,
     round_trip: Option<Duration>,
     /// The voter refused the feed, and is not asked again before this time.
     feed_retry_at: Time,
@@ -68,6 +88,11 @@ pub(in crate::engine) struct Voters {
     term: u64,
     feed: Option<LeaseFeed>,
     is_renewal_overdue: bool,
+    is_renewal_late: bool,
+    /// The greatest height in a status.
+    known_height: Height,
+    /// The shortest among the established links, at the last status.
+    min_round_trip: Option<Duration>,
     last_bypass: NodeIndex,
     probe_at: Time,
     last_request_id: RequestId,
@@ -85,6 +110,9 @@ impl Voters {
             term: 0,
             feed: None,
             is_renewal_overdue: false,
+            is_renewal_late: false,
+            known_height: Height::ZERO,
+            min_round_trip: None,
             last_bypass: 0,
             probe_at: Time::ZERO,
             last_request_id: 0,
@@ -130,13 +158,29 @@ impl Voters {
         }
     }
 
+    /// Whether `send_to_any` has a route.
+    pub fn has_relay(&self) -> bool {
+        self.has_leader() || self.links.iter().any(|link| link.can_relay)
+    }
+
+    /// As `send_to_leader`, also without a feed. The followers then take turns.
+    pub fn send_to_any(&mut self, request: LedgerRequest) {
+        if let Some(node) = self.leader.or_else(|| self.find_next_voter(|_, link| link.can_relay)) {
+            self.last_bypass = node;
+            self.send_request(node, request);
+        }
+    }
+
     /// Drops the commit if there is no route, as `send_to_leader` does.
     pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, is_renewal: bool, now: Time) {
-        let Some(node) = self.find_source() else { return };
         if is_renewal {
-            let transaction = encoding.clone();
-            self.bypass_bulk_data(|id| LedgerRequest::Commit { id, transaction, is_renewal });
+            let copy_count = if self.is_renewal_late { self.count_bypasses() } else { 1 };
+            for _ in 0..copy_count {
+                let transaction = encoding.clone();
+                self.bypass_bulk_data(|id| LedgerRequest::Commit { id, transaction, is_renewal });
+            }
         }
+        let Some(node) = self.find_source() else { return };
         match self.uplink.push_commit(id, encoding, is_renewal, now) {
             Some(request) => self.send_request(node, request),
             None => self.continue_transfers(now),
@@ -150,11 +194,11 @@ impl Voters {
         self.send_to_leader(request);
     }
 
-    /// Sends a copy of a request through another voter if bulk data is ahead of the original. The
-    /// link may have become much slower since that data was sized, and TCP cannot overtake it.
+    /// Sends a copy of a request through another voter if bulk data is ahead of the original, or the
+    /// renewal is late. The link may have become much slower, and TCP cannot overtake earlier data.
     fn bypass_bulk_data(&mut self, create_request: impl FnOnce(RequestId) -> LedgerRequest) {
         // The voters take turns, because an idle link may have failed silently.
-        if (self.uplink.has_bulk_data() || self.loader.has_backlog())
+        if (self.is_renewal_late || self.uplink.has_bulk_data() || self.loader.has_backlog())
             && let Some(node) = self.find_bypass()
         {
             self.last_bypass = node;
@@ -165,10 +209,24 @@ impl Voters {
 
     /// Returns the next voter with an established link, other than the feed's source.
     fn find_bypass(&self) -> Option<NodeIndex> {
+        self.find_next_voter(|node, link| link.nonce.is_some() && Some(node) != self.find_source())
+    }
+
+    fn count_bypasses(&self) -> usize {
+        let link_count = self.links.iter().filter(|link| link.nonce.is_some()).count();
+        link_count - usize::from(self.find_source().is_some())
+    }
+
+    fn find_next_voter(&self, is_usable: impl Fn(NodeIndex, &Link) -> bool) -> Option<NodeIndex> {
         let voter_count = self.links.len() as NodeIndex;
-        (1..=voter_count).map(|offset| (self.last_bypass + offset) % voter_count).find(|&node| {
-            self.links[usize::from(node)].nonce.is_some() && Some(node) != self.find_source()
-        })
+        let mut nodes = (1..=voter_count).map(|offset| (self.last_bypass + offset) % voter_count);
+        nodes.find(|&node| is_usable(node, &self.links[usize::from(node)]))
+    }
+
+    /// Returns the feed's source, if that has recently delivered a block or was just chosen.
+    fn find_live_source(&self, now: Time) -> Option<NodeIndex> {
+        let feed = self.feed.as_ref().filter(|feed| now < feed.progress_time + FEED_TIMEOUT)?;
+        Some(feed.source?.0)
     }
 
     /// Sends and requests as much bulk data as the windows allow.
@@ -210,12 +268,19 @@ impl Voters {
     }
 
     fn get_probe_deadline(&self) -> Time {
-        match &self.feed {
-            Some(feed) if self.has_leader() && self.find_bypass().is_some() => {
-                self.probe_at.max(feed.progress_time + FEED_TIMEOUT)
-            }
-            _ => self.probe_at,
-        }
+        let Some(&LeaseFeed { source: Some((source, _)), progress_time, .. }) = self.feed.as_ref()
+        else {
+            return self.probe_at;
+        };
+        let is_steady = self.has_leader()
+            && !self.is_renewal_late
+            && self.links[usize::from(source)].status_request.is_none();
+        let live_at = match self.find_bypass() {
+            None => Time::ZERO,
+            Some(_) if is_steady => Time::MAX,
+            Some(_) => self.probe_at + (LIVE_PROBE_PERIOD - PROBE_PERIOD),
+        };
+        self.probe_at.max(live_at.min(progress_time + FEED_TIMEOUT))
     }
 
     pub fn run_timers(&mut self, now: Time) {
@@ -227,17 +292,38 @@ impl Voters {
         }
         self.probe_at = now + PROBE_PERIOD;
         for node in 0..self.links.len() as NodeIndex {
-            let link = &mut self.links[usize::from(node)];
-            let doublings = if link.nonce.is_some() { link.timeout_count } else { 0 };
+            let link = self.links[usize::from(node)];
             match link.pending_since {
-                Some(since) if now < since + LINK_TIMEOUT * (1 << doublings) => {}
-                None if link.nonce.is_some() => self.request_status(node, now),
-                _ => {
-                    let timeout_count = link.timeout_count + u32::from(link.nonce.is_some());
-                    link.timeout_count = timeout_count.min(MAX_TIMEOUT_DOUBLINGS);
+                Some(since) if now < since + self.get_timeout(&link) => {}
+                Some(_) => {
+                    self.start_probation(node, now);
+                    let link = &mut self.links[usize::from(node)];
+                    let (count, max_count) = match link.nonce {
+                        Some(_) => (&mut link.timeout_count, MAX_TIMEOUT_DOUBLINGS),
+                        None => (&mut link.connect_timeout_count, MAX_CONNECT_DOUBLINGS),
+                    };
+                    *count = max_count.min(*count + 1);
                     self.replace_link(node, now);
                 }
+                None if link.nonce.is_some() => self.request_status(node, now),
+                None => self.replace_link(node, now),
             }
+        }
+    }
+
+    fn get_timeout(&self, link: &Link) -> Duration {
+        match (link.nonce, self.min_round_trip) {
+            (Some(_), _) => LINK_TIMEOUT * (1 << link.timeout_count),
+            (None, None) => LINK_TIMEOUT * (1 << link.connect_timeout_count),
+            (None, Some(round_trip)) => (round_trip * CONNECT_ROUND_TRIPS)
+                .clamp(LINK_TIMEOUT, LINK_TIMEOUT * (1 << MAX_CONNECT_DOUBLINGS)),
+        }
+    }
+
+    /// Without a working feed, the fault may be this executor's or the whole ledger's.
+    fn start_probation(&mut self, node: NodeIndex, now: Time) {
+        if self.find_live_source(now).is_some() {
+            self.links[usize::from(node)].probation_until = now + PROBATION_TIME;
         }
     }
 
@@ -248,19 +334,22 @@ impl Voters {
     }
 
     fn request_status(&mut self, node: NodeIndex, now: Time) {
-        self.links[usize::from(node)].pending_since = Some(now);
+        let link = &mut self.links[usize::from(node)];
+        (link.pending_since, link.status_request) = (Some(now), Some((now, self.known_height)));
         let id = self.allocate_request_id();
         self.send_request(node, LedgerRequest::Status { id });
     }
 
     pub fn handle_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
-        self.links[usize::from(node)].nonce = Some(nonce);
+        let link = &mut self.links[usize::from(node)];
+        (link.nonce, link.connect_timeout_count) = (Some(nonce), 0);
         self.request_status(node, now);
     }
 
     pub fn handle_disconnected(&mut self, node: NodeIndex) {
         let link = &mut self.links[usize::from(node)];
-        *link = Link { timeout_count: link.timeout_count, ..Link::default() };
+        let Link { timeout_count, connect_timeout_count, probation_until, .. } = *link;
+        *link = Link { timeout_count, connect_timeout_count, probation_until, ..Link::default() };
         self.forget_leader(node);
         if let Some(feed) = &mut self.feed {
             feed.source.take_if(|source| source.0 == node);
@@ -269,19 +358,24 @@ impl Voters {
 
     /// Returns whether the node is a new route, which has not received the requests in flight.
     pub fn handle_status(&mut self, node: NodeIndex, status: &NodeStatus, now: Time) -> bool {
-        let link = &mut self.links[usize::from(node)];
-        if let Some(since) = link.pending_since.take() {
-            link.round_trip = Some(link.round_trip.unwrap_or(Duration::MAX).min(now - since));
-        }
+        let request_time = self.record_status(node, status, now);
+        let link = self.links[usize::from(node)];
         let can_serve = self.feed.is_none() || now >= link.feed_retry_at;
         if status.role == NodeRole::Leader && status.term >= self.term && can_serve {
+            // Each return to a lossy link would stall the feed and the commits again.
+            let has_working_follower = self.find_live_source(now).is_some_and(|source| {
+                source != node && !self.is_faulty(source, request_time) && !self.is_renewal_overdue
+            });
+            if status.term == self.term && now < link.probation_until && has_working_follower {
+                return false;
+            }
             let is_new = self.leader != Some(node) || status.term > self.term;
             (self.leader, self.term) = (Some(node), status.term);
             self.follow_voter(node, now);
             return is_new;
         }
         self.forget_leader(node);
-        if can_serve && self.is_better_follower(node, status, now) {
+        if can_serve && self.is_better_follower(node, status, request_time, now) {
             self.leader = None;
             let is_new = self.find_route() != Some(node);
             self.follow_voter(node, now);
@@ -290,22 +384,58 @@ impl Voters {
         false
     }
 
-    /// Whether `node` should replace a source that supplies no blocks or forwards no renewal.
-    fn is_better_follower(&self, node: NodeIndex, status: &NodeStatus, now: Time) -> bool {
+    /// Returns when the status was requested.
+    fn record_status(&mut self, node: NodeIndex, status: &NodeStatus, now: Time) -> Time {
+        self.known_height = self.known_height.max(status.height);
+        let link = &mut self.links[usize::from(node)];
+        link.can_relay = status.role == NodeRole::Follower && status.leader.is_some();
+        link.pending_since = None;
+        let Some((request_time, known_height)) = link.status_request.take() else { return now };
+        // `known_height` precedes the request, so no delay of the link can look like a lag.
+        link.is_lagging = status.height + MAX_LAG_BLOCKS < known_height;
+        let round_trip = link.round_trip.unwrap_or(Duration::MAX).min(now - request_time);
+        link.round_trip = Some(round_trip);
+        self.min_round_trip = self.links.iter().filter_map(|link| link.round_trip).min();
+        if now - request_time > round_trip + BLOCK_TIME {
+            self.start_probation(node, now);
+        }
+        request_time
+    }
+
+    /// Whether `source` lags, or has yet to answer a request that long preceded `request_time`.
+    fn is_faulty(&self, source: NodeIndex, request_time: Time) -> bool {
+        let link = &self.links[usize::from(source)];
+        link.is_lagging
+            || link.status_request.is_some_and(|(time, _)| time + FEED_TIMEOUT <= request_time)
+    }
+
+    /// Whether `node` should replace a source that supplies no current blocks, receives no requests
+    /// or forwards no renewal.
+    fn is_better_follower(
+        &self,
+        node: NodeIndex,
+        status: &NodeStatus,
+        request_time: Time,
+        now: Time,
+    ) -> bool {
         let Some(feed) = &self.feed else { return false };
-        let Some((source, _)) = feed.source.filter(|_| now < feed.progress_time + FEED_TIMEOUT)
-        else {
-            return status.height > feed.height;
-        };
+        let Some(source) = self.find_live_source(now) else { return status.height > feed.height };
+        let is_current = !self.links[usize::from(node)].is_lagging && status.height >= feed.height;
+        if !is_current || status.leader.is_none() {
+            return false;
+        }
         let is_followed_within = |node: NodeIndex, duration| {
             self.links[usize::from(node)].follow_time.is_some_and(|time| now < time + duration)
         };
-        self.is_renewal_overdue
-            && !self.has_leader()
-            && status.leader.is_some()
-            && status.height >= feed.height
-            && !is_followed_within(source, FORWARD_TIMEOUT)
-            && !is_followed_within(node, FORWARD_TIMEOUT * (self.links.len() as u32 - 1))
+        self.is_faulty(source, request_time)
+            || (self.is_renewal_overdue
+                && !self.has_leader()
+                && !is_followed_within(source, FORWARD_TIMEOUT)
+                && !is_followed_within(node, FORWARD_TIMEOUT * (self.links.len() as u32 - 1)))
+    }
+
+    pub fn set_renewal_late(&mut self, is_late: bool) {
+        self.is_renewal_late = is_late;
     }
 
     pub fn set_renewal_overdue(&mut self, is_overdue: bool) {
@@ -372,6 +502,9 @@ impl Voters {
             return false;
         }
         (feed.height, feed.progress_time) = (height, now);
+        // A link that has answered since would otherwise keep the timeout of a past outage.
+        let answered = self.links.iter_mut().filter(|it| it.nonce.is_some());
+        answered.filter(|it| it.pending_since.is_none()).for_each(|it| it.timeout_count = 0);
         let link = &mut self.links[usize::from(node)];
         link.timeout_count = 0;
         // The link works, so a status request that waits behind blocks gets more time.

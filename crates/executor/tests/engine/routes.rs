@@ -1,0 +1,106 @@
+//! An executor keeps its lease while any current voter carries its requests.
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::*;
+
+use crate::fixture::*;
+
+fn get_expiry_height(fixture: &Fixture) -> Height {
+    fixture.state.iterate_leases().next().unwrap().info.expiry_height
+}
+
+#[test]
+fn registers_through_a_follower() {
+    let mut fixture = Fixture::create(Budget::default(), 1);
+    fixture.cut_voters = vec![fixture.leader];
+    fixture.run_blocks(3);
+    let lease = fixture.get_lease().unwrap();
+    fixture.run_blocks(40);
+    assert_eq!(fixture.get_lease(), Some(lease));
+}
+
+#[test]
+fn renews_between_two_pauses_although_the_path_to_the_leader_has_failed() {
+    for cut_block in 0..7 {
+        let mut fixture = Fixture::new();
+        let assignment = fixture.delegate("m", 1);
+        fixture.is_paused = true;
+        fixture.holds_feed = true;
+        fixture.run_blocks(cut_block);
+        // The blocks so far wait in the socket's buffer.
+        let buffered_height = fixture.state.get_height();
+        fixture.run_blocks(7 - cut_block);
+        fixture.lagging_voter = Some((fixture.leader, buffered_height));
+        fixture.stalled_voter = Some(fixture.leader);
+        (fixture.is_paused, fixture.holds_feed) = (false, false);
+        fixture.run_blocks(1);
+        fixture.is_paused = true;
+        fixture.run_blocks(7);
+        fixture.is_paused = false;
+        fixture.run_blocks(20);
+        assert_eq!(fixture.get_info(assignment).end, None, "cut after {cut_block} blocks");
+    }
+}
+
+#[test]
+fn leaves_a_leader_that_supplies_blocks_but_receives_nothing() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    fixture.stalled_voter = Some(fixture.leader);
+    fixture.run_blocks(40);
+    assert_eq!(fixture.get_info(assignment).end, None);
+    assert_ne!(fixture.find_feed_source(), Some(fixture.leader));
+
+    // One answer does not show that the link has recovered.
+    (fixture.stalled_voter, fixture.cut_voters) = (None, vec![4]);
+    fixture.run_blocks(10);
+    assert_ne!(fixture.find_feed_source(), Some(fixture.leader));
+    fixture.run_blocks(50);
+    assert_eq!(fixture.find_feed_source(), Some(fixture.leader));
+}
+
+#[test]
+fn leaves_a_follower_that_falls_behind() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    fixture.cut_voters = vec![fixture.leader];
+    fixture.run_blocks(10);
+    let (source, height) = (fixture.find_feed_source().unwrap(), fixture.state.get_height());
+    for count in 0..100 {
+        // No gap between its blocks reaches the feed's timeout.
+        for half in [0, 1] {
+            fixture.lagging_voter = Some((source, height + (2 * count + half) / 3));
+            fixture.advance_time(BLOCK_TIME / 2);
+        }
+        seal_block(std::slice::from_mut(&mut fixture), None);
+    }
+    assert_eq!(fixture.get_info(assignment).end, None);
+    assert!(get_expiry_height(&fixture) > fixture.state.get_height() + 10);
+}
+
+#[test]
+fn replaces_a_silent_link_as_quickly_after_outages_as_before() {
+    let mut fixture = Fixture::new();
+    for _ in 0..3 {
+        fixture.is_partitioned = true;
+        fixture.advance_time(Duration::from_secs(7));
+        fixture.is_partitioned = false;
+        fixture.advance_time(Duration::from_secs(2));
+        fixture.run_blocks(8);
+    }
+    fixture.connect_attempts.clear();
+    fixture.is_partitioned = true;
+    fixture.advance_time(Duration::from_millis(2200));
+    assert_eq!(fixture.connect_attempts, [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn lengthens_its_connection_attempts_until_it_has_measured_a_round_trip() {
+    let mut fixture = Fixture::create(Budget::default(), 1);
+    fixture.is_partitioned = true;
+    fixture.advance_time(Duration::from_secs(8));
+    // They start after 0, 1.2 and 3.6 s.
+    assert_eq!(fixture.connect_attempts.len(), 3 * limits::VOTER_COUNT);
+}
