@@ -1,6 +1,6 @@
 //! Answers queries from one state, so that every answer is as of one height.
 
-use leasehold_protocol::limits::{MAX_BATCH_DELEGATIONS, MAX_RECORDS};
+use leasehold_protocol::limits::{ECHO_BYTES, MAX_BATCH_DELEGATIONS, MAX_RECORDS};
 use leasehold_protocol::{
     Answer, DelegationNumber, Error, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
@@ -79,6 +79,10 @@ impl State {
             Query::Programs(owner) => Answer::Programs(self.list_programs(*owner)),
             &Query::ModulePart { owner, hash, index } => {
                 Answer::ModulePart(self.read_module_part(owner, hash, index)?)
+            }
+            Query::Echo(bytes) => {
+                check_limit("the echo's size in bytes", bytes.len(), ECHO_BYTES)?;
+                Answer::Echo(bytes.clone())
             }
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })

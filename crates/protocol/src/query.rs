@@ -64,6 +64,8 @@ pub enum Query {
     /// `Addition`, or `Error::NotFound` from `RESUMABLE_BLOCKS` after the name's end on. The fields
     /// are those of an `Effect::KeysAdded`.
     Addition { delegation: DelegationNumber, addition: u32 },
+    /// `Echo` with the same bytes, at most `ECHO_BYTES`. It tests a path with full-size packets.
+    Echo(bytes::Bytes),
 }
 
 impl Query {
@@ -113,6 +115,7 @@ pub enum Answer {
     Programs(Vec<crate::ProgramInfo>),
     ModulePart(bytes::Bytes),
     Addition(crate::AdditionStatus),
+    Echo(bytes::Bytes),
 }
 
 /// Records at one height. Both fields have one element per key.

@@ -94,6 +94,9 @@ impl Engine {
                 }
                 self.update_standby(now, |standby, _| standby.record_ping_answer(id));
             }
+            LedgerResponse::Answer { id, answer: Answer::Echo(_), .. } => {
+                self.update_standby(now, |standby, _| standby.record_echo(id));
+            }
             LedgerResponse::Answer { id, height, answer: Answer::Group(report) } => {
                 self.handle_group_answer(id, height, report, now);
             }

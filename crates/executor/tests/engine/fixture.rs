@@ -7,7 +7,7 @@ use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
 use leasehold_ledger_core::Transfers;
 use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId, encode_value};
 use leasehold_protocol::*;
 use leasehold_runtime::CompileError;
 
@@ -43,6 +43,8 @@ pub struct Fixture {
     pub cut_voters: Vec<NodeIndex>,
     /// This follower shows the chain only up to this height.
     pub lagging_voter: Option<(NodeIndex, Height)>,
+    /// A larger message to, and from, a voter is lost.
+    pub max_message_bytes: [usize; 2],
     /// The voters of all connection attempts.
     pub connect_attempts: Vec<NodeIndex>,
     /// Commits are kept in `held_commits` instead of entering a block.
@@ -124,6 +126,7 @@ impl Fixture {
             stalled_voter: None,
             cut_voters: Vec::new(),
             lagging_voter: None,
+            max_message_bytes: [usize::MAX; 2],
             connect_attempts: Vec::new(),
             holds_commits: false,
             holds_feed: false,
@@ -246,6 +249,9 @@ impl Fixture {
     }
 
     fn respond(&mut self, mut node: NodeIndex, response: LedgerResponse) {
+        if encode_value(&response).len() > self.max_message_bytes[1] {
+            return;
+        }
         if self.cut_voters.contains(&node) {
             let is_forwarded =
                 matches!(response, LedgerResponse::WriteCredit(_) | LedgerResponse::Receipt { .. });
@@ -274,6 +280,8 @@ impl Fixture {
                 LedgerAction::Send(..) if self.is_partitioned => {}
                 LedgerAction::Send(node, _) if self.stalled_voter == Some(node) => {}
                 LedgerAction::Send(node, _) if self.cut_voters.contains(&node) => {}
+                LedgerAction::Send(_, request)
+                    if encode_value(&request).len() > self.max_message_bytes[0] => {}
                 LedgerAction::Send(node, request) => self.handle_request(node, request),
             }
         }

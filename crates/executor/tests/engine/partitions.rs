@@ -207,3 +207,34 @@ fn ignores_reports_of_silence_while_one_of_many_writers_answers() {
     cluster.run_blocks(2);
     assert_eq!(cluster.get_group(assignment), group);
 }
+
+#[test]
+fn keeps_the_group_from_an_executor_whose_path_drops_large_packets() {
+    for (faulty, direction) in [(PRIMARY, 0), (PRIMARY, 1), (STANDBY, 0), (STANDBY, 1)] {
+        let (mut cluster, assignment, ..) = start_unsaved_match(2);
+        cluster.executors[faulty].max_message_bytes[direction] = 1400;
+        cluster.holds_streams = true;
+        // The healthy executor is the slower one to ask.
+        cluster.executors[1 - faulty].holds_commits = true;
+        cluster.run_blocks(3);
+        cluster.executors[1 - faulty].holds_commits = false;
+        cluster.run_blocks(2);
+        assert_eq!(cluster.find_executor(cluster.get_group(assignment).primary), 1 - faulty);
+    }
+}
+
+#[test]
+fn leaves_the_group_with_its_primary_when_clients_reach_both_of_two_executors() {
+    // The standby's silence begins up to two periods earlier.
+    for lead_steps in 0..=10 {
+        let (mut cluster, assignment, writer, pair) = start_unsaved_match(2);
+        let id = cluster.get_group(assignment).id;
+        cluster.blocked_links.insert((PRIMARY, STANDBY));
+        cluster.executors[STANDBY].advance_time(STEP * lead_steps);
+        cluster.cut_from_executors(PRIMARY, [true, true]);
+        let (group, _) = cluster.await_change(assignment, |cluster, elapsed| {
+            cluster.run_writer(&writer, id, elapsed, &pair);
+        });
+        assert_eq!(cluster.find_executor(group.primary), PRIMARY, "{lead_steps}");
+    }
+}

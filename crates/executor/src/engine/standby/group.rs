@@ -263,11 +263,14 @@ impl Group {
             candidates.record_failure(candidate.receiver.id, context.now);
             self.cancel_attempt(context);
         }
-        let has_client_contact =
-            isolation == Isolation::Possible && self.probe_writers(context).is_answered();
+        // Writers reach both executors of a broken link. The primary then keeps the group, because
+        // an exchange would make each executor's matches depend on the other's survival.
+        let isolation = match isolation {
+            Isolation::Possible if self.probe_writers(context).is_answered() => Isolation::Unlikely,
+            _ => isolation,
+        };
         if let Some(standby) = self.standby.as_mut().filter(|_| self.request != Request::Detach) {
-            let has_failed =
-                standby.monitor.poll_timeout(context, ping, isolation, has_client_contact);
+            let has_failed = standby.monitor.poll_timeout(context, ping, isolation, false);
             let is_overdue = standby.leaving_periods >= Some(MAX_LEAVING_PERIODS);
             // A stream that is still open keeps releasing outputs until the ledger has decided.
             if has_failed || (is_overdue && ping.poll_answer(context, &mut standby.min_ping_id)) {

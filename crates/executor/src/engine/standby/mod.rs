@@ -131,11 +131,16 @@ impl Standby {
     /// The next `submit_changes` repeats all changes, because a block or a leader may have lost them.
     pub fn request_resubmission(&mut self) {
         self.resubmit_at = Time::ZERO;
+        self.ping.request_echo();
     }
 
     /// Takes the ID of any linearizable query for this executor's lease.
     pub fn record_ping_answer(&mut self, id: RequestId) {
         self.ping.record_answer(id);
+    }
+
+    pub fn record_echo(&mut self, id: RequestId) {
+        self.ping.record_echo(id);
     }
 
     /// Gives up on the peers that have timed out, and submits the changes that are now needed.

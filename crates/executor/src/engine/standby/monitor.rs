@@ -3,13 +3,15 @@
 //! An executor that receives nothing cannot tell whose fault that is. If the faulty one won the
 //! compare-and-swap, the group would lose its healthy executor and then revert. So an executor asks
 //! only after a quorum of the ledger has answered a ping that it sent after the silence began, and
-//! the more peers it has lost, the longer it lets them ask first.
+//! a voter has echoed full-size packets. The more peers it has lost, the longer it lets them ask first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
+use leasehold_protocol::limits::ECHO_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Consistency, Query, Time, parse_address_host};
+use leasehold_protocol::{Consistency, Height, Query, Time, parse_address_host};
 
 use super::StandbyContext;
 
@@ -26,6 +28,8 @@ const PING_LEAD_PERIODS: u32 = 4;
 const TIE_PERIODS: u32 = 3;
 const BLOCK_PERIODS: u32 = 16;
 const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// An echo takes 0.2 s in each direction of the slowest supported link.
+const ECHO_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Whether this executor still reaches the ledger in both directions.
 #[derive(Default)]
@@ -34,20 +38,24 @@ pub(super) struct LedgerPing {
     required_id: RequestId,
     answered_id: RequestId,
     send_at: Time,
+    /// A path that drops large packets passes a ping, but no stream and no checkpoint.
+    echoed_id: RequestId,
+    echo_at: Time,
 }
 
 impl LedgerPing {
-    /// Returns whether a ping was answered that left after the call that set `min_id`.
+    /// Returns whether a ping and an echo were answered that left after the call that set `min_id`.
     pub fn poll_answer(
         &mut self,
         context: &mut StandbyContext<'_>,
         min_id: &mut Option<RequestId>,
     ) -> bool {
         let min_id = *min_id.get_or_insert_with(|| {
-            (self.required_id, self.send_at) = (context.voters.allocate_request_id(), Time::ZERO);
+            self.required_id = context.voters.allocate_request_id();
+            (self.send_at, self.echo_at) = (Time::ZERO, Time::ZERO);
             self.required_id
         });
-        self.answered_id >= min_id
+        self.answered_id.min(self.echoed_id) >= min_id
     }
 
     /// The ping is a linearizable read, because a voter on the same host could answer any other.
@@ -61,6 +69,23 @@ impl LedgerPing {
                 query: query.clone(),
             });
         }
+        if self.echoed_id < self.required_id && context.now >= self.echo_at {
+            self.echo_at = context.now + ECHO_INTERVAL;
+            context.voters.send_urgent(|id| LedgerRequest::Query {
+                id,
+                consistency: Consistency::MinHeight(Height::ZERO),
+                query: Query::Echo(Bytes::from_static(&[0; ECHO_BYTES])),
+            });
+        }
+    }
+
+    /// The last echo may have been sent on another route.
+    pub fn request_echo(&mut self) {
+        self.echo_at = Time::ZERO;
+    }
+
+    pub fn record_echo(&mut self, id: RequestId) {
+        self.echoed_id = self.echoed_id.max(id);
     }
 
     pub fn record_answer(&mut self, id: RequestId) {
@@ -159,7 +184,7 @@ impl PeerMonitor {
     }
 
     /// Returns whether this executor may now ask to continue without the peer.
-    /// `has_client_contact` says that a client of the group has just shown that it reaches it.
+    /// `has_client_contact` says that a client of the group has just reported to this standby.
     pub fn poll_timeout(
         &mut self,
         context: &mut StandbyContext<'_>,
