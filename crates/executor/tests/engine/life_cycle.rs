@@ -184,3 +184,18 @@ fn ends_a_match_whose_ticks_exceed_the_size_of_a_record() {
     let end = cluster.executors[0].get_info(assignment).end.unwrap();
     assert_eq!(end.reason, EndReason::ProgramFailed);
 }
+
+#[test]
+fn serves_the_successor_of_a_rebalanced_delegation_that_no_other_executor_takes() {
+    let mut fixture = Fixture::new();
+    let request = Delegate { checkpoint_interval_ms: 60_000, ..create_delegate("m", 1) };
+    let assignment = fixture.delegate_with(request);
+    let mut writer = fixture.open_writer(assignment);
+    fixture.apply(&mut writer, &encode_put(0, b"kept")).unwrap();
+    fixture.added_events.push(LeaseEvent::MovesRequested { load_permille: 1000, max_count: 1 });
+    fixture.run_blocks(4);
+    let end = fixture.get_info(assignment).end.unwrap();
+    let Continuation::Successor(successor) = end.continuation else { panic!("{end:?}") };
+    let mut writer = fixture.open_writer(successor);
+    assert_eq!(fixture.apply(&mut writer, &[]), Ok(Sequence(2)));
+}

@@ -105,7 +105,12 @@ impl PendingBlock {
             }
             // A move that crosses a revoke must not lock the records again.
             Ending::Moved if !is_revoked => (EndReason::Moved, self.move_delegation(number)),
-            Ending::Moved | Ending::Revoked => (EndReason::Revoked, Continuation::Resumable),
+            Ending::Rebalanced if !is_revoked => {
+                (EndReason::Moved, self.rebalance_delegation(number))
+            }
+            Ending::Moved | Ending::Rebalanced | Ending::Revoked => {
+                (EndReason::Revoked, Continuation::Resumable)
+            }
         };
         self.end_on_live_lease(number, false, reason, continuation);
         self.pay_final_credits(&self.get_row(number), checkpoint.get_credits());

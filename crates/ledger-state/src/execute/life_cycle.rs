@@ -116,7 +116,30 @@ impl PendingBlock {
 
     /// Starts a successor on another lease, if one is usable.
     pub(super) fn move_delegation(&mut self, number: DelegationNumber) -> Continuation {
-        match self.choose_other_lease(number) {
+        let target = self.choose_other_lease(number);
+        self.continue_on_lease(number, target)
+    }
+
+    /// Starts a successor on another lease of the same region, or else on its own. The executors
+    /// that a round of rebalancing counted on may have left since.
+    pub(super) fn rebalance_delegation(&mut self, number: DelegationNumber) -> Continuation {
+        let (lease, other) =
+            (self.get_row(number).assignment.lease, self.choose_other_lease(number));
+        let get_info = |id| &self.state.find_lease(id).expect("the lease is live").info;
+        let own = get_info(lease);
+        let target = match own.is_draining {
+            true => other,
+            false => other.filter(|&it| get_info(it).region == own.region).or(Some(lease)),
+        };
+        self.continue_on_lease(number, target)
+    }
+
+    fn continue_on_lease(
+        &mut self,
+        number: DelegationNumber,
+        target: Option<LeaseId>,
+    ) -> Continuation {
+        match target {
             Some(target) => Continuation::Successor(self.start_successor(
                 number,
                 target,

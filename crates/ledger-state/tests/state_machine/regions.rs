@@ -116,3 +116,15 @@ fn standby_is_in_another_region_only_if_that_is_allowed_and_its_own_has_none() {
     let expected = [vec![LeaseId(3)], vec![LeaseId(3), LeaseId(2)]];
     assert_eq!(groups.map(|id| list_candidates(&ledger, id)), expected);
 }
+
+#[test]
+fn rebalanced_delegation_stays_on_its_lease_unless_its_region_has_another() {
+    for (regions, expected) in [(&["eu"][..], 1), (&["eu", "us"], 1), (&["eu", "us", "eu"], 3)] {
+        let mut ledger = create_ledger(regions);
+        let first = ledger.submit_delegate(create_request("match", Some("eu"))).unwrap();
+        ledger.commit_value(first, "moved", Some(Ending::Rebalanced));
+        let info = get_latest(&ledger, first);
+        assert_eq!((info.assignment.lease.0, info.end), (expected, None));
+        ledger.assert_record("match", "moved", Some(info.assignment.number));
+    }
+}

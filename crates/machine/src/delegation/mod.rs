@@ -303,7 +303,7 @@ impl DelegationMachine {
     /// executor.
     pub fn stop_applying(&mut self, ending: Ending) {
         // A client has been told of a finish, and a timeout is terminal. Only a move yields.
-        if matches!(self.get_ending(), None | Some(Ending::Moved)) {
+        if matches!(self.get_ending(), None | Some(Ending::Moved | Ending::Rebalanced)) {
             self.ending = Some(Box::new(ending));
         }
     }

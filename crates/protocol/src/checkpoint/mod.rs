@@ -75,6 +75,8 @@ pub enum Ending {
     },
     /// Leaves the name resumable. The message has at most `MAX_RESULT_BYTES`.
     ProgramFailed(String),
+    /// As `Moved`, from an executor that is only busy. It keeps the successor if no other takes it.
+    Rebalanced,
 }
 
 impl Ending {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Budget, Commit, Ending, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
+    Body, Budget, Commit, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
 };
 use rand::RngCore;
 use rand::rngs::StdRng;
@@ -379,7 +379,7 @@ impl Checkpointer {
         let work_bytes = CHECKPOINT_BYTES + delegation.get_value_bytes();
         context.counters.modeled_checkpoints += u64::from(checkpoint.model.is_some());
         if context.delegations.schedule.is_ending(index) {
-            checkpoint.ending.get_or_insert(Ending::Moved);
+            checkpoint.ending.get_or_insert(delegation.move_ending.clone());
         }
         let size = CheckpointSize::new(&checkpoint);
         context.delegations.schedule.set_cost(index, size.count_milliwrites(&budget));

@@ -54,6 +54,8 @@ pub(in crate::engine) struct Delegation {
     pub granted_bytes: u32,
     /// It started from this executor's replica.
     pub is_promoted: bool,
+    /// That of its final checkpoint, if it is moved.
+    pub move_ending: Ending,
     pub(super) serial: u64,
     /// The last contact on a writer's channel that has since closed.
     pub former_writer_contact: Time,
@@ -85,6 +87,7 @@ impl Delegation {
             program_error: None,
             granted_bytes: value_bytes,
             is_promoted: false,
+            move_ending: Ending::Moved,
             serial: 0,
             former_writer_contact: Time::ZERO,
             waiting_slots: BTreeMap::new(),

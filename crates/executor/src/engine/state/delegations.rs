@@ -267,7 +267,7 @@ impl Delegations {
     pub fn may_have_successor(&self, index: DelegationIndex) -> bool {
         let ending = self.table[index].machine.get_ending();
         self.schedule.is_revoked(index)
-            || matches!(ending, Some(Ending::Moved | Ending::ProgramFailed(_)))
+            || matches!(ending, Some(Ending::Moved | Ending::Rebalanced | Ending::ProgramFailed(_)))
     }
 
     /// Has the next checkpoint report `message`, also if no transaction precedes it.
@@ -326,6 +326,7 @@ impl Delegations {
         for (index, byte_count) in chosen.into_iter().take(max_count) {
             if move_bytes > 0 {
                 move_bytes = move_bytes.saturating_sub(byte_count);
+                self.table[index].move_ending = Ending::Rebalanced;
                 self.schedule.raise_urgency(index, Urgency::Moved);
             }
         }
