@@ -16,7 +16,39 @@ const MAX_RANKED_LEASES: usize = 32;
 /// The search for leases on other hosts ends after this many on the primary's.
 const MAX_SAME_HOST_LEASES: usize = 256;
 
+/// What delegations count toward a lease's `capacity` and `capacity_bytes`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct GroupSize {
+    member_count: u32,
+    value_bytes: u64,
+}
+
+impl std::ops::Add for GroupSize {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            member_count: self.member_count + other.member_count,
+            value_bytes: self.value_bytes + other.value_bytes,
+        }
+    }
+}
+
+impl Lease {
+    pub(crate) fn has_room(&self, size: GroupSize) -> bool {
+        size.member_count <= self.info.capacity.saturating_sub(self.info.delegation_count)
+            && size.value_bytes <= self.info.capacity_bytes.saturating_sub(self.info.byte_count)
+    }
+}
+
 impl State {
+    pub(crate) fn measure_group(&self, id: GroupId) -> GroupSize {
+        let numbers = self.maps.groups.list_members(id).into_iter();
+        let rows = numbers.filter_map(|number| self.find_delegation(number));
+        rows.map(|row| GroupSize { member_count: 1, value_bytes: row.get_value_bytes() })
+            .fold(GroupSize::default(), |sum, size| sum + size)
+    }
+
     pub(crate) fn report_group(&self, id: GroupId) -> Option<GroupReport> {
         let info = self.find_group(id)?;
         let primary = self.find_lease(info.primary).expect("a group ends with its primary");

@@ -75,3 +75,56 @@ fn attaches_a_standby_whose_connection_takes_longer_than_the_first_timeout() {
     cluster.run_blocks(30);
     assert_eq!(find_standby(&cluster, assignment), Some(1));
 }
+
+/// Returns the executor on which the delegation or its successor continues.
+fn drain_primary(cluster: &mut Cluster, assignment: Assignment) -> usize {
+    cluster.executors[PRIMARY].engine.start_drain();
+    cluster.run_blocks(20);
+    let query = Query::DelegationByOrigin(assignment.origin);
+    let Ok(Answer::Delegations(infos)) = cluster.executors[0].state.answer_query(&query) else {
+        panic!("expected Delegations")
+    };
+    let info = infos[0].as_ref().unwrap();
+    assert_eq!(info.end, None);
+    cluster.find_executor(info.assignment.lease)
+}
+
+#[test]
+fn drains_past_a_standby_that_is_full() {
+    let mut cluster = Cluster::with_configs(3, |index, config| {
+        config.capacity = if index == 1 { 1 } else { 100 };
+    });
+    let assignment = delegate_to(&mut cluster, "m", PRIMARY);
+    cluster.run_blocks(2);
+    delegate_to(&mut cluster, "resident", 1);
+    assert_eq!(find_standby(&cluster, assignment), Some(1));
+    assert_eq!(drain_primary(&mut cluster, assignment), 2);
+    assert_eq!(cluster.executors[0].get_info(assignment).end, None);
+}
+
+#[test]
+fn drains_past_a_cordoned_standby_that_is_alone_in_the_region() {
+    let mut cluster = Cluster::with_configs(3, |index, config| {
+        config.region = Some(["eu", "eu", "us"][index].to_owned());
+    });
+    let assignment = delegate_to(&mut cluster, "m", PRIMARY);
+    cluster.run_blocks(2);
+    cluster.submit(Body::Cordon { executor: "executor-2".to_owned(), is_cordoned: true });
+    assert_eq!(find_standby(&cluster, assignment), Some(1));
+    assert_eq!(drain_primary(&mut cluster, assignment), 2);
+}
+
+#[test]
+fn continues_the_checkpoint_interval_across_a_switch() {
+    let mut cluster = Cluster::new(2);
+    let placement = Placement { executor: Some("executor-1".to_owned()), ..Placement::default() };
+    let request = Delegate { has_standby: true, placement, ..create_delegate("m", 1) };
+    let body = Body::Delegate(Delegate { checkpoint_interval_ms: 30_000, ..request });
+    let Effect::Delegated { assignment, .. } = cluster.submit(body) else { panic!() };
+    cluster.run_blocks(2);
+    let mut writer = cluster.open_channel(PRIMARY, create_open(assignment)).unwrap().0;
+    cluster.apply_put(PRIMARY, &mut writer, b"due");
+    cluster.run_blocks(55);
+    assert_eq!(drain_primary(&mut cluster, assignment), 1);
+    assert_eq!(cluster.read_value().unwrap(), b"due");
+}

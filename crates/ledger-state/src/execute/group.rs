@@ -59,12 +59,28 @@ impl PendingBlock {
                 self.promote_standby(group, false)
             }
             GroupAction::Switch if group.standby == Some(lease) => {
+                if self.state.uses_rules_of(BlockVersion::Five) {
+                    self.check_switch(&group, lease)?;
+                }
                 self.promote_standby(group, true)
             }
             _ => {
                 let message = format!("lease {lease} cannot apply {action:?} to {group:?}");
                 return Err(Error::Invalid(message));
             }
+        }
+        Ok(())
+    }
+
+    /// Unlike a failover, a switch has an alternative: its primary moves the members instead.
+    fn check_switch(&self, group: &GroupInfo, standby: LeaseId) -> Result<(), Error> {
+        let lease = self.state.get_live_lease(standby)?;
+        let size = self.state.measure_group(group.id);
+        if lease.info.is_cordoned || !lease.has_room(size) {
+            return Err(Error::Unavailable(format!(
+                "lease {standby} is cordoned, or lacks capacity for group {}",
+                group.id
+            )));
         }
         Ok(())
     }

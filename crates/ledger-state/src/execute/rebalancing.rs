@@ -10,6 +10,7 @@ use leasehold_protocol::{BlockVersion, Height, LeaseEvent, LeaseId};
 
 use super::PendingBlock;
 use super::projection::{ProjectedGroup, Projection};
+use crate::groups::GroupSize;
 use crate::load::{Load, MODERATE_LOAD, PERCENT};
 use crate::state::RequestedSwitch;
 use crate::{Lease, State};
@@ -65,6 +66,9 @@ impl PendingBlock {
 
 /// The plan for one region.
 struct Round<'a> {
+    state: &'a State,
+    /// The groups that each lease is planned to receive.
+    planned_sizes: BTreeMap<LeaseId, GroupSize>,
     height: Height,
     projection: Projection<'a>,
     has_several_hosts: bool,
@@ -92,12 +96,14 @@ fn add_tolerance(even_load: Load) -> Load {
 
 impl<'a> Round<'a> {
     /// Starts from the requested switches that may still happen. `leases[0]` is serving.
-    fn new(state: &State, leases: &[&'a Lease]) -> Self {
+    fn new(state: &'a State, leases: &[&'a Lease]) -> Self {
         let projection = Projection::new(state, leases);
         let has_several_hosts = (projection.iterate_receivers())
             .any(|(_, it)| it.info.get_host() != leases[0].info.get_host());
         let (height, events, switches) = (state.get_height(), Vec::new(), BTreeMap::new());
-        let mut round = Self { height, projection, has_several_hosts, events, switches };
+        let planned_sizes = BTreeMap::new();
+        let mut round =
+            Self { state, planned_sizes, height, projection, has_several_hosts, events, switches };
         for lease in leases.iter().filter(|lease| !lease.requested_switches.is_empty()) {
             round.switches.insert(lease.info.id, Vec::new());
             for &switch in &lease.requested_switches {
@@ -126,7 +132,17 @@ impl<'a> Round<'a> {
         })
     }
 
+    /// Whether the ledger would accept a switch of `group` to `target` after the planned ones.
+    fn has_room(&self, target: LeaseId, group: &ProjectedGroup) -> bool {
+        let planned = self.planned_sizes.get(&target).copied().unwrap_or_default();
+        !self.state.uses_rules_of(BlockVersion::Five)
+            || (self.state.find_lease(target))
+                .is_some_and(|it| it.has_room(planned + self.state.measure_group(group.id)))
+    }
+
     fn record_switch(&mut self, donor: &Lease, group: ProjectedGroup, switch: RequestedSwitch) {
+        let planned = self.planned_sizes.entry(switch.target).or_default();
+        *planned = *planned + self.state.measure_group(group.id);
         self.projection.switch_group(donor.info.id, group, switch.target);
         self.switches.entry(donor.info.id).or_default().push(switch);
     }
@@ -141,7 +157,7 @@ impl<'a> Round<'a> {
     }
 
     /// Without a request, a draining primary switches a group to its standby, which needs no copy.
-    /// So only the groups that would make their standby too busy get one.
+    /// So only the groups that would make their standby too busy or too full get one.
     fn plan_drains(&mut self, leases: &[&'a Lease]) {
         let draining = leases.iter().filter(|lease| lease.info.is_draining);
         let mut groups: Vec<_> = draining
@@ -151,7 +167,9 @@ impl<'a> Round<'a> {
         let max_load = MODERATE_LOAD.max(self.projection.mean + MIN_GAIN);
         groups.retain(|&(donor, group)| !self.accept_standby(donor, group, max_load));
         for (donor, group) in groups {
-            let receiver = self.iterate_peers(donor).find(|it| has_capacity(it.1, donor, &group));
+            let receiver = self.iterate_peers(donor).find(|(_, it)| {
+                has_capacity(it, donor, &group) && self.has_room(it.info.id, &group)
+            });
             let max_load = receiver.map_or(Load::MAX, |(load, _)| load + group.load + MIN_GAIN);
             if !self.accept_standby(donor, group, max_load)
                 && let Some((_, receiver)) = receiver
@@ -161,10 +179,11 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Leaves a draining `donor`'s group to its standby, unless that would exceed `max_load`.
+    /// Leaves a draining `donor`'s group to its standby, unless that would exceed `max_load` or its capacity.
     fn accept_standby(&mut self, donor: &Lease, group: ProjectedGroup, max_load: Load) -> bool {
         let (target, height) = (group.standby, self.height);
-        let fits = self.projection.find_load(target).is_some_and(|it| it + group.load <= max_load);
+        let fits = self.projection.find_load(target).is_some_and(|it| it + group.load <= max_load)
+            && self.has_room(target, &group);
         if fits {
             self.record_switch(donor, group, RequestedSwitch { group: group.id, target, height });
         }
@@ -196,6 +215,7 @@ impl<'a> Round<'a> {
                 other_load + group.load + MIN_GAIN <= load
                     && group.load < 2 * (load - mean)
                     && has_capacity(receiver, donor, group)
+                    && self.has_room(receiver.info.id, group)
             });
             // A group whose standby is the receiver needs no copy.
             let best = useful.min_by_key(|group| {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use leasehold_machine::{
     Applied, DelegationMachine, DelegationSize, Submission, Transition, Writer, count_key_charge,
 };
-use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES};
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES, count_blocks};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, Budget, DelegationNumber, Ending, Error, Grant, Height,
     KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, Terms, Time,
@@ -23,7 +24,8 @@ use super::schedule::{Schedule, Urgency};
 use super::timer::{LedgerClock, Timer};
 use crate::engine::checkpoints::packer::count_milliwrites;
 
-/// A delegation may have been idle since its last checkpoint, so more is not assumed.
+/// A delegation may have been idle since its last checkpoint, so no more than this or its checkpoint
+/// interval is assumed.
 const MAX_INHERITED_AGE_BLOCKS: u64 = 10;
 
 /// One stay of a delegation in the table. Whatever can outlast that stay refers to it by this.
@@ -147,8 +149,9 @@ impl Delegations {
         self.schedule.set_awaiting_base(index, true);
         if is_changed {
             // The uncommitted transactions are at most as old as the last checkpoint.
-            let block_count =
-                height.count_since(member.committed_height).min(MAX_INHERITED_AGE_BLOCKS);
+            let interval = Duration::from_millis(terms.checkpoint_interval_ms.into());
+            let block_count = (height.count_since(member.committed_height))
+                .min(MAX_INHERITED_AGE_BLOCKS.max(count_blocks(interval)));
             self.schedule.mark_changed(index, 0, now - BLOCK_TIME * block_count as u32);
         }
         if is_finished {
