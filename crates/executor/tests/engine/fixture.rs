@@ -111,7 +111,8 @@ impl Fixture {
             ),
             create_principal("executor", 2, vec![Permission::Execute]),
         ];
-        let parameters = Parameters { budget, ..Parameters::default() };
+        let parameters =
+            Parameters { budget, max_call_fuel: limits::MAX_FUEL, ..Parameters::default() };
         let genesis = Genesis { chain_id: CHAIN_ID, parameters, principals, import_hash: None };
         Self {
             engine: create_engine(number, 1),

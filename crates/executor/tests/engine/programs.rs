@@ -294,3 +294,23 @@ fn refuses_a_flood_of_endless_calls_without_refusing_another_match() {
     fixture.advance_time(PERIOD);
     assert_eq!(call_program(fixture, &mut flood, 0), Ok(Sequence(1)));
 }
+
+#[test]
+fn runs_no_program_for_a_while_after_a_long_call() {
+    let (mut cluster, module) = (Cluster::new(1), assemble_counter());
+    let mut request = create_match("long", &module, None);
+    request.program.as_mut().unwrap().fuel_limit = limits::MAX_FUEL;
+    let long = start_match(&mut cluster, &module, request);
+    let other = start_counter(&mut cluster, "other", Some(Duration::from_millis(10)));
+    let subscriber = subscribe(&mut cluster, 0, other).0;
+    let fixture = &mut cluster.executors[0];
+    let [mut long, mut other] = [long, other].map(|it| fixture.open_writer(it));
+    receive_ticks(fixture, &subscriber);
+    assert!(matches!(call_program(fixture, &mut long, b'l'), Err(Error::ProgramTrapped(_))));
+    // The call counts as 100 ms.
+    fixture.advance_time(Duration::from_millis(120));
+    assert_eq!(receive_ticks(fixture, &subscriber), [0; 0]);
+    assert!(matches!(call_program(fixture, &mut other, 0), Err(Error::Overloaded { .. })));
+    fixture.advance_time(Duration::from_millis(10));
+    assert!(call_program(fixture, &mut other, 0).is_ok());
+}

@@ -19,6 +19,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 /// Ticks stop before calls do, so an owner whose ticks are late still gets its inputs applied.
 const TICK_BURST: Duration = Duration::from_millis(2);
 pub(super) const CALL_BURST: Duration = Duration::from_millis(4);
+/// A call this long has kept the feed and the renewals waiting, which need several turns of the loop.
+const LONG_CALL: Duration = Duration::from_millis(50);
 const LOG_LINE_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_BURST: Duration = Duration::from_secs(5);
 
@@ -101,6 +103,8 @@ pub(super) struct Shares {
     window_start: Time,
     /// The share whose ticks ran last.
     cursor: usize,
+    /// No program of any owner runs before this time.
+    resume_at: Time,
 }
 
 impl Shares {
@@ -121,11 +125,28 @@ impl Shares {
     }
 
     pub fn get_deadline(&self) -> Time {
-        self.table.iter().map(Share::get_deadline).min().unwrap_or(Time::MAX)
+        self.table.iter().map(Share::get_deadline).min().unwrap_or(Time::MAX).max(self.resume_at)
+    }
+
+    /// Leaves the rest of the core free after a long call, whoever owns the next one.
+    #[inline]
+    pub fn charge_time(&mut self, share: usize, cost: Duration, now: Time) {
+        self.table[share].charge_time(cost, now);
+        if cost >= LONG_CALL {
+            self.resume_at = now + cost * 1000 / PROGRAM_PERMILLE;
+        }
+    }
+
+    #[inline]
+    pub fn check_resumed(&self, now: Time) -> Result<(), Error> {
+        Bucket(self.resume_at).check_burst("the programs", Duration::ZERO, now)
     }
 
     /// Returns the next share in rotation that has a tick to run.
     pub fn find_due(&mut self, now: Time) -> Option<usize> {
+        if now < self.resume_at {
+            return None;
+        }
         let mut indexes = (self.cursor + 1..self.table.len()).chain(0..=self.cursor);
         self.cursor = indexes
             .find(|&index| self.table.get(index).is_some_and(|it| it.get_deadline() <= now))?;
