@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use leasehold_protocol::limits::MODEL_PART_BYTES;
 use leasehold_protocol::{
     Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, Height, KeyList, LeaseEvent,
     LeaseId, LeaseInfo, PartCharge, Receipt, RecordIndex, TransactionId, TransactionKind,
@@ -197,6 +198,13 @@ impl BlockEffects {
 
     pub fn to_feed_block(&self, lease: LeaseId) -> FeedBlock {
         let mut events = self.log.lease_events.get(&lease).cloned().unwrap_or_default();
+        for event in &mut events {
+            if let &mut LeaseEvent::ModelStored { slot, ref encoding } = event
+                && encoding.len() > MODEL_PART_BYTES
+            {
+                *event = LeaseEvent::ModelAnnounced { slot, byte_count: encoding.len() as u32 };
+            }
+        }
         if !events.is_empty() {
             events.extend(self.state.compute_allowances(lease).map(LeaseEvent::Allowances));
         }

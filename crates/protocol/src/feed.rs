@@ -92,6 +92,12 @@ pub enum LeaseEvent {
         group: GroupId,
         target: Box<LeaseInfo>,
     },
+    /// Replaces a `ModelStored` of more than `MODEL_PART_BYTES`, which would stall a slow link's
+    /// feed. The executor reads the model with `LedgerRequest::ReadModel`.
+    ModelAnnounced {
+        slot: ModelSlot,
+        byte_count: u32,
+    },
 }
 
 /// The bytes by which a lease's delegations may exceed their committed values.

@@ -44,6 +44,8 @@ pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;
 pub const MAX_MODULE_BYTES: usize = 512 * 1024;
 /// A module is stored and read in parts of this size, which delay a feed by little.
 pub const MODULE_PART_BYTES: usize = 16 * 1024;
+/// A larger checkpoint model is read in parts of this size, each of which takes 0.13 s at 64 kbit/s.
+pub const MODEL_PART_BYTES: usize = 1024;
 /// Exceeds Ethernet's MTU.
 pub const ECHO_BYTES: usize = 1600;
 /// Applies to the input of a call, and to its reply.

@@ -116,6 +116,8 @@ pub enum Answer {
     ModulePart(bytes::Bytes),
     Addition(crate::AdditionStatus),
     Echo(bytes::Bytes),
+    /// Up to `MODEL_PART_BYTES`. It is empty if the node cannot supply the part yet.
+    ModelPart(bytes::Bytes),
 }
 
 /// Records at one height. Both fields have one element per key.

@@ -56,6 +56,7 @@ impl Engine {
                     self.lease.registration.retry_now();
                     self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
                     self.delegations.schedule.request_demand_report();
+                    self.checkpointer.model_reader.forget_request();
                     self.update_standby(now, |standby, _| standby.request_resubmission());
                 } else if status.role == NodeRole::Follower && !self.voters.has_leader() {
                     self.lease.registration.request_receipt(&mut self.voters, node);
@@ -102,6 +103,14 @@ impl Engine {
             }
             LedgerResponse::Answer { id, answer: Answer::ModulePart(part), .. } => {
                 self.programs.modules.handle_part(id, &part);
+            }
+            LedgerResponse::Answer { id, answer: Answer::ModelPart(part), .. } => {
+                let Checkpointer { model_reader, modeler, .. } = &mut self.checkpointer;
+                if let Some((slot, encoding)) =
+                    model_reader.handle_part(id, &part, &mut self.voters)
+                {
+                    modeler.install_model(slot, encoding, self.feed.get_height());
+                }
             }
             LedgerResponse::Receipt { id, receipt } => {
                 if let Some(lease) = self.lease.handle_receipt(id, &receipt, now) {
@@ -250,9 +259,14 @@ impl Engine {
                 self.standby.groups.plan_move(group, *target, Role::Standby)
             }
             LeaseEvent::GroupEnded(group) => self.end_group(group, now),
-            LeaseEvent::ModelStored { .. } if self.config.training_bytes.is_none() => {}
+            LeaseEvent::ModelStored { .. } | LeaseEvent::ModelAnnounced { .. }
+                if self.config.training_bytes.is_none() => {}
+            LeaseEvent::ModelAnnounced { slot, byte_count } => {
+                self.checkpointer.model_reader.start_read(slot, byte_count, height);
+            }
             LeaseEvent::ModelStored { slot, encoding } => {
                 let work_bytes = encoding.len();
+                self.checkpointer.model_reader.cancel_read();
                 self.checkpointer.modeler.install_model(slot, encoding, height);
                 return work_bytes;
             }

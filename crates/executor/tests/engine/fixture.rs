@@ -352,6 +352,14 @@ impl Fixture {
                     };
                 LedgerResponse::GrantParts { id, parts }
             }
+            LedgerRequest::ReadModel { id, slot, offset, .. } => {
+                let part = self.feed.and_then(|it| self.state.find_model_part(it.2, slot, offset));
+                LedgerResponse::Answer {
+                    id,
+                    height,
+                    answer: Answer::ModelPart(part.unwrap_or_default()),
+                }
+            }
             // A follower forwards only in the tests of a stalled or cut link.
             LedgerRequest::Commit { id, .. }
                 if node != self.leader

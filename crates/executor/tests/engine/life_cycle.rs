@@ -196,6 +196,7 @@ fn serves_the_successor_of_a_rebalanced_delegation_that_no_other_executor_takes(
     fixture.run_blocks(4);
     let end = fixture.get_info(assignment).end.unwrap();
     let Continuation::Successor(successor) = end.continuation else { panic!("{end:?}") };
-    let mut writer = fixture.open_writer(successor);
-    assert_eq!(fixture.apply(&mut writer, &[]), Ok(Sequence(2)));
+    let (_, opened) =
+        fixture.open_channel(wire::Open { writer: None, ..create_open(successor) }).unwrap();
+    assert_eq!(opened.snapshot.records.get_value(0), Some(&b"kept"[..]));
 }

@@ -259,3 +259,17 @@ fn trains_and_publishes_rarely_for_a_thousand_different_games() {
     assert!((1..=3).contains(&matches.training_count), "{} trainings", matches.training_count);
     assert!(counters.published_model_bytes * 200 < counters.commit_bytes, "{counters:?}");
 }
+
+#[test]
+fn receives_a_large_model_in_small_messages() {
+    const MAX_MESSAGE_BYTES: usize = 1200;
+    let mut fixture = Fixture::new();
+    let assignments: Vec<_> = (0..40).map(|game| fixture.delegate(&game.to_string(), 8)).collect();
+    let mut matches = Matches::open(&mut fixture, &assignments);
+    fixture.max_message_bytes[1] = MAX_MESSAGE_BYTES;
+    matches.play_blocks(&mut fixture, 60, 8, create_game_record);
+    matches.check_ledger(&fixture);
+    let status = fixture.engine.get_status(fixture.now);
+    assert!(status.model_bytes > 2 * MAX_MESSAGE_BYTES, "{} bytes", status.model_bytes);
+    assert!(status.counters.modeled_checkpoints > 0);
+}

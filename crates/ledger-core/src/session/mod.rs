@@ -16,7 +16,7 @@ use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Body, Error, PrincipalId, Receipt, SignedTransaction, Time};
+use leasehold_protocol::{Answer, Body, Error, PrincipalId, Receipt, SignedTransaction, Time};
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
 use streams::Streams;
@@ -134,6 +134,13 @@ impl Session {
                     .map(|(lease, transfers)| transfers.read_grants(&view.state, lease, &ranges));
                 let parts = parts.unwrap_or_default();
                 return self.responses.push_back(LedgerResponse::GrantParts { id, parts });
+            }
+            LedgerRequest::ReadModel { id, min_height, slot, offset } => {
+                let height = view.get_height();
+                let part = (self.streams.get_lease().filter(|_| height >= min_height))
+                    .and_then(|lease| view.state.find_model_part(lease, slot, offset));
+                let answer = Answer::ModelPart(part.unwrap_or_default());
+                return self.responses.push_back(LedgerResponse::Answer { id, height, answer });
             }
             LedgerRequest::Query { id, consistency, query } => {
                 let add = |()| {

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use leasehold_model::Model;
+use leasehold_protocol::limits::MODEL_PART_BYTES;
 use leasehold_protocol::{
     Checkpoint, CheckpointResult, Error, Height, LeaseId, ModelSlot, RecordSet,
 };
@@ -87,6 +88,13 @@ impl SlotModels {
 }
 
 impl State {
+    pub fn find_model_part(&self, lease: LeaseId, slot: ModelSlot, offset: u32) -> Option<Bytes> {
+        let (_, key) = self.maps.models.get_publications(lease)[slot as usize]?;
+        let encoding = &self.maps.models.decoded.0[&key].encoding;
+        let start = encoding.len().min(offset as usize);
+        Some(encoding.slice(start..encoding.len().min(start + MODEL_PART_BYTES)))
+    }
+
     pub fn has_undecoded_models(&self) -> bool {
         self.maps.models.decoded.0.values().any(|model| model.decoded.get().is_none())
     }

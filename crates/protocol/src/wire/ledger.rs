@@ -86,6 +86,15 @@ pub enum LedgerRequest {
     },
     /// The next request, if it is a `Query` or a `Watch`, reads as the holder of this token.
     Authenticate(Bytes),
+    /// Reads a model of the lease that this connection follows, from a state at `min_height` or
+    /// later. Answered with `Answer::ModelPart`. It is no `Query`, because a model can reveal
+    /// private records.
+    ReadModel {
+        id: RequestId,
+        min_height: Height,
+        slot: crate::ModelSlot,
+        offset: u32,
+    },
 }
 
 /// What an administrator asks of one node, outside the chain.

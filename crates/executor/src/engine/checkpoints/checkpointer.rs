@@ -17,6 +17,7 @@ use super::pacer::Pacer;
 use super::packer::{CheckpointSize, Packer, count_minimum_writes};
 use crate::engine::clients::gate::{Gate, Gates};
 use crate::engine::ledger::lease::Renewal;
+use crate::engine::ledger::model_reader::ModelReader;
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::delegations::Delegations;
 use crate::engine::state::schedule::{Candidate, Schedule, rank_candidates};
@@ -41,6 +42,7 @@ const MARGIN_DECAY_BLOCKS: u32 = 32;
 const MIN_CALIBRATION_WRITES: u32 = 16;
 /// Bounds the harm when the estimates of one plan were too high by chance.
 const MAX_OVERESTIMATE_PERCENT: u32 = 25;
+const MAX_PUBLICATION_TIME: Duration = Duration::from_secs(3);
 /// Separates reports of urgent work, each of which scans the schedule.
 const DEMAND_PERIOD: Duration = Duration::from_millis(40);
 
@@ -156,6 +158,7 @@ pub(in crate::engine) struct Checkpointer {
     pub commits: Commits,
     plan: Option<Plan>,
     pub modeler: Modeler,
+    pub model_reader: ModelReader,
     /// The elapsed time per write of recent plans, with transactions but without pauses.
     time_per_write: Option<Duration>,
     /// The share of their estimate that recent plans did not need. An estimate is the last
@@ -253,12 +256,19 @@ impl Checkpointer {
     /// Advances the training once per block, and publishes its result. If that transaction is
     /// lost, the present model stays until the next training.
     pub fn maintain_model(&mut self, context: &mut CommitContext<'_>) {
+        if self.model_reader.is_reading() {
+            return self.model_reader.continue_read(context.voters);
+        }
         let &mut CommitContext { lease, height, config, .. } = context;
         let Some((slot, encoding)) = (config.training_bytes).and_then(|training_bytes| {
             self.modeler.complete_block(height, training_bytes, context.delegations)
         }) else {
             return;
         };
+        // A publication is one message, which renewals cannot overtake.
+        if context.voters.uplink.estimate_upload_time(encoding.len()) > MAX_PUBLICATION_TIME {
+            return;
+        }
         context.counters.published_model_bytes += encoding.len() as u64;
         let transaction = Transaction {
             chain_id: config.chain_id,

@@ -4,6 +4,7 @@ pub(super) mod feed;
 pub(super) mod flow_window;
 pub(super) mod lease;
 pub(super) mod loader;
+pub(super) mod model_reader;
 pub(super) mod registration;
 pub(super) mod uplink;
 pub(super) mod voters;
