@@ -257,6 +257,7 @@ impl State {
 
     /// Replaces the value or the lock of each key. The keys are distinct.
     pub(crate) fn store_records(&mut self, writes: &[RecordWrite<'_>]) {
+        self.maps.private.release_keys(writes.iter().map(|write| write.key));
         self.remove_record_charges(writes.iter().map(|write| write.key));
         let is_charged = self.uses_rules_of(BlockVersion::Three);
         let get_payer = |write: &RecordWrite<'_>| write.payer.filter(|_| is_charged);
@@ -287,6 +288,7 @@ impl State {
     }
 
     fn set_locks(&mut self, keys: &[(&str, RecordId)], origin: DelegationNumber) {
+        self.maps.private.release_keys(keys.iter().map(|&(key, _)| key));
         self.remove_record_charges(keys.iter().map(|&(key, _)| key));
         self.maps.records.records.set_values(keys.iter().map(|&(key, id)| {
             let mut lock = [TAG_LOCK; 11];

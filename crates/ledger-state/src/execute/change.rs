@@ -22,7 +22,7 @@ pub(super) type Conflicts = BTreeMap<DelegationNumber, Vec<String>>;
 
 /// Operations that the signer is permitted to run.
 pub(super) struct Change<'a> {
-    signer: PrincipalId,
+    pub signer: PrincipalId,
     pub keys: &'a KeyList,
     /// The transaction locks this many of the first keys, and stores their values itself.
     locked_count: RecordIndex,
@@ -60,9 +60,7 @@ impl<'a> Change<'a> {
         if state.has_private_records() {
             let locked_keys = keys.iter().take(locked_count.into());
             for (view, key) in state.read_views(locked_keys).into_iter().zip(keys.iter()) {
-                if let Some(holder) =
-                    view.holder.filter(|it| it.lineage.private_prefixes.has_prefix_of(key))
-                {
+                for holder in state.list_private_holders(key, &view) {
                     state.check_private_claim(signer, holder, key)?;
                 }
             }
@@ -127,11 +125,15 @@ impl<'a> Change<'a> {
         Transition::default().apply_operations(&mut values, self.operations, &constraints)?;
         state.check_held_amounts(self.signer, self.operations)?;
         // Only growth moves the charge, so a principal at its quota can still update records.
-        let choose_payer = |(old, value): (&RecordView<'_>, Option<&[u8]>)| {
+        // The signer's usage must not show whether a record that it may not read has grown.
+        let viewer = state.get_principal_viewer(self.signer);
+        let may_hide = state.uses_rules_of(BlockVersion::Five) && state.has_private_records();
+        let choose_payer = |((key, old), value): ((_, &RecordView<'_>), Option<&[u8]>)| {
             let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);
-            if has_grown { Some(self.signer) } else { old.payer }
+            let is_hidden = may_hide && state.hides_record(key, old, viewer);
+            if has_grown || is_hidden { Some(self.signer) } else { old.payer }
         };
-        let payers = views.iter().zip(values.iter()).map(choose_payer).collect();
+        let payers = self.keys.iter().zip(views).zip(values.iter()).map(choose_payer).collect();
         Ok(Evaluation { values, payers })
     }
 }
@@ -156,10 +158,11 @@ impl PendingBlock {
         if prerequisites.unsettled_keys.is_empty()
             && !prerequisites.conflicts.keys().any(has_payments)
         {
-            return result.inspect(|_| self.abandon_conflicts(prerequisites.conflicts));
+            return result
+                .inspect(|_| self.abandon_conflicts(change.signer, prerequisites.conflicts));
         }
         let settle_and_retry = |block: &mut Self| {
-            block.meet_prerequisites(&prerequisites, &change.list_taken_keys())?;
+            block.meet_prerequisites(&prerequisites, change)?;
             let prepared = prepare(&block.state, &block.state.read_views(change.keys.iter()))?;
             admit(block, prepared)
         };
@@ -189,8 +192,14 @@ impl PendingBlock {
         }
     }
 
-    pub(super) fn abandon_conflicts(&mut self, conflicts: Conflicts) {
+    pub(super) fn abandon_conflicts(&mut self, signer: PrincipalId, conflicts: Conflicts) {
         for (number, keys) in conflicts {
+            let row = self.get_row(number);
+            if self.state.uses_rules_of(BlockVersion::Five)
+                && self.state.is_restricted(&row, self.state.get_principal_viewer(signer))
+            {
+                self.state.maps.private.start_withholding(&row);
+            }
             self.abandon_delegation(number, AbandonCause::KeysChanged(keys));
         }
     }

@@ -80,6 +80,7 @@ impl PendingBlock {
                         message.map_or(AbandonCause::NotResumed, AbandonCause::ProgramFailed);
                     self.abandon_delegation(get_number(), cause);
                 }
+                self.end_withholding(get_number());
                 self.schedule_task(Task::Archive, self.get_height(), subject);
                 // Those of its refunds and held credits.
                 return self.log.writes.len() - write_count;

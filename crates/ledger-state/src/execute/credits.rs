@@ -131,7 +131,10 @@ impl PendingBlock {
         let view = RecordReader::new(&self.state).read_record(key);
         let payer = if view.value.is_some() { view.payer } else { Some(payer) };
         let (value, version) = (encode_balance(view.value, balance), self.get_version());
+        let withholders = self.state.list_private_holders(key, &view).into_iter();
+        let origins = Vec::from_iter(withholders.map(|row| row.assignment.origin));
         self.state.store_records(&[RecordWrite { key, value: Some(&value), version, payer }]);
+        origins.into_iter().for_each(|origin| self.state.maps.private.withhold_key(key, origin));
         self.log.push_write(key);
     }
 }

@@ -242,11 +242,29 @@ impl PendingBlock {
         };
         self.state.append_outcome(row, outcome);
         self.state.remove_prefixes(&row.lineage.table);
-        if !row.lineage.private_prefixes.is_empty() {
-            self.state.maps.private.count_prefixes(&row.lineage.private_prefixes, -1);
-            // Watches have omitted these records so far.
-            self.log.delegation_changes.push(DelegationChange::new(row, ChangedRecords::Locks));
+        if !row.lineage.private_prefixes.is_empty()
+            && !self.state.maps.private.is_withheld(row.assignment.origin)
+        {
+            self.publish_records(row);
         }
         self.start_settlement(row, outcome);
+    }
+
+    /// Publishes the records that have stayed private after the outcome of delegation `number`.
+    pub(super) fn end_withholding(&mut self, number: DelegationNumber) {
+        if let Some(row) = self.state.delegations.get_row(number.0).cloned()
+            && row.get_outcome().is_some()
+            && self.state.maps.private.is_withheld(row.assignment.origin)
+        {
+            let keys = self.state.maps.private.end_withholding(row.assignment.origin);
+            keys.iter().for_each(|key| self.log.push_write(key));
+            self.publish_records(&row);
+        }
+    }
+
+    fn publish_records(&mut self, row: &Delegation) {
+        self.state.maps.private.count_prefixes(&row.lineage.private_prefixes, -1);
+        // Watches have omitted these records so far.
+        self.log.delegation_changes.push(DelegationChange::new(row, ChangedRecords::Locks));
     }
 }

@@ -149,7 +149,7 @@ impl PendingBlock {
         }
         match self.find_owned_end(owner, number)?.map(|end| end.continuation) {
             Some(Continuation::Resumable) => self.abandon_delegation(number, AbandonCause::Closed),
-            Some(Continuation::Terminal(Outcome::Abandoned(_))) => {}
+            Some(Continuation::Terminal(Outcome::Abandoned(_))) => self.end_withholding(number),
             other => {
                 let reason = describe_continuation(other.as_ref());
                 let message = format!("delegation {number} cannot be closed: {reason}");

@@ -63,6 +63,9 @@ impl State {
                 let subject = format!("the number of delegations under the prefix {prefix:?}");
                 check_limit(&subject, conflicts.len(), MAX_RECORDS)?;
             }
+            for owner in self.list_overlapping_withholders(prefix) {
+                self.check_private_claim(signer, owner, prefix)?;
+            }
             let subject = format!("the delegation's number of keys with the prefix {prefix:?}");
             for (key, entry) in self.maps.records.iterate_from(prefix.as_bytes()) {
                 let key = str::from_utf8(key).expect("a key is text");
@@ -71,15 +74,12 @@ impl State {
                 }
                 let view = reader.read_entry(key.as_bytes(), entry);
                 // An error goes to the requester, so it names the prefix of a private key.
-                let private_holder = view.holder.filter(|holder| {
-                    (holder.is_active() || holder.is_resumable())
-                        && holder.lineage.private_prefixes.has_prefix_of(key)
-                });
+                let private_holders = self.list_private_holders(key, &view);
                 if let Some(holder) = view.holder {
-                    let is_refused = private_holder.is_some_and(Delegation::is_locking);
+                    let is_refused = private_holders.iter().any(|it| it.is_locking());
                     add_conflict(conflicts, holder, if is_refused { prefix } else { key })?;
                 }
-                if let Some(holder) = private_holder {
+                for holder in &private_holders {
                     self.check_private_claim(signer, holder, prefix)?;
                 }
                 if is_original(key) {
@@ -93,7 +93,7 @@ impl State {
                     unsettled_keys.push(key.to_owned());
                 }
                 if is_live {
-                    if private_holder.is_some() && request.temporary.find_prefix(key).is_some() {
+                    if !private_holders.is_empty() && request.temporary.find_prefix(key).is_some() {
                         return Err(Error::Invalid(format!(
                             "a temporary prefix under {prefix:?} has a record, which is private"
                         )));

@@ -91,7 +91,7 @@ impl PendingBlock {
         let (mut prerequisites, taken_keys) = (Prerequisites::default(), change.list_taken_keys());
         change.collect_prerequisites(&self.state, &views, &mut prerequisites).ok()?;
         let mut trial = self.create_trial();
-        trial.meet_prerequisites(&prerequisites, &taken_keys).ok()?;
+        trial.meet_prerequisites(&prerequisites, &change).ok()?;
         let credited_keys =
             iterate_credits(operations).map(|it| trial.state.resolve_credit_target(it.target));
         let changed_keys = BTreeSet::from_iter(taken_keys.iter().copied().chain(credited_keys));

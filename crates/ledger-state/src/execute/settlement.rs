@@ -13,7 +13,7 @@ use leasehold_protocol::{
     PrincipalId, TemporaryRecords, check_credits, check_limit, decode_operations,
 };
 
-use super::change::{Conflicts, check_permission};
+use super::change::{Change, Conflicts, check_permission};
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
@@ -142,22 +142,22 @@ impl PendingBlock {
         }
     }
 
-    /// Abandons the conflicting delegations, and makes the payments that change `keys`. An error
-    /// means that some are still queued.
-    pub(super) fn meet_prerequisites<'k>(
+    /// Abandons the conflicting delegations, and makes the payments to the keys that `change` takes.
+    /// An error means that some are still queued.
+    pub(super) fn meet_prerequisites(
         &mut self,
-        prerequisites: &'k Prerequisites,
-        keys: &[&'k str],
+        prerequisites: &Prerequisites,
+        change: &Change<'_>,
     ) -> Result<(), Error> {
         if !self.state.uses_rules_of(BlockVersion::Four) {
-            self.abandon_conflicts(prerequisites.conflicts.clone());
+            self.abandon_conflicts(change.signer, prerequisites.conflicts.clone());
             return Ok(());
         }
         let allowance = self.prerequisite_quota.min(TRANSACTION_PAYMENTS);
         let outcome_quota = std::mem::replace(&mut self.payment_quota, allowance);
-        self.abandon_conflicts(prerequisites.conflicts.clone());
+        self.abandon_conflicts(change.signer, prerequisites.conflicts.clone());
         let keys =
-            prerequisites.unsettled_keys.iter().map(String::as_str).chain(keys.iter().copied());
+            prerequisites.unsettled_keys.iter().map(String::as_str).chain(change.list_taken_keys());
         let views = self.state.read_views(keys.clone());
         let holders = views.iter().filter_map(|view| view.holder.map(Delegation::get_number));
         let numbers: BTreeSet<_> = holders.chain(prerequisites.conflicts.keys().copied()).collect();

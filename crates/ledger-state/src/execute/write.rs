@@ -243,7 +243,7 @@ impl PendingBlock {
         max_rounds: u32,
     ) -> Result<Effect, Error> {
         let settle = |block: &mut Self| {
-            block.meet_prerequisites(&claim.prerequisites, &change.list_taken_keys())?;
+            block.meet_prerequisites(&claim.prerequisites, change)?;
             block.prefix_key_count += uncharged_count;
             let reason = "the locks of ended delegations under the prefixes are being removed";
             let can_continue = claim.is_complete && max_rounds > 1;

@@ -40,3 +40,4 @@ mod stale_commits;
 mod temporary;
 mod unreachable;
 mod watches;
+mod withholding;

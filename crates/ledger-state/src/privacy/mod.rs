@@ -4,10 +4,12 @@
 //! delegations may therefore share a prefix, and none hides another's records. An absent key that
 //! nobody holds is also withheld under such a prefix, or it would show which keys are held.
 
+mod withholding;
+
 use leasehold_protocol::{
-    Access, BlockVersion, Body, CommittedState, Continuation, DelegationInfo, DelegationNumber,
-    End, Error, KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId,
-    RecordIndex, RecordSet, Records, Token, decode_operations, iterate_credits,
+    Access, BlockVersion, Body, CommittedState, DelegationInfo, DelegationNumber, Error,
+    KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex,
+    RecordSet, Records, Token, decode_operations, iterate_credits,
 };
 
 use crate::State;
@@ -19,6 +21,7 @@ use crate::store::{ByteMap, define_map_set};
 define_map_set! {
     struct PrivatePrefixes {
         /// `encode_prefix` to the number of names without an outcome that have declared it.
+        /// It also has the entries of [`withholding`], whose names are still counted.
         private_prefixes: ByteMap,
     }
 }
@@ -175,13 +178,7 @@ impl State {
         };
         let Some(latest) = latest else { return false };
         match viewer {
-            _ if matches!(
-                latest.end,
-                Some(End { continuation: Continuation::Terminal(_), .. })
-            ) =>
-            {
-                false
-            }
+            _ if latest.get_outcome().is_some() && !self.maps.private.is_withheld(origin) => false,
             Viewer::Anonymous => true,
             Viewer::Unrestricted => false,
             Viewer::Principal(id, _) => {
@@ -209,6 +206,11 @@ impl State {
         match view.holder {
             Some(row) if row.is_active() || row.is_resumable() => {
                 self.hides_held_key(row, key, viewer)
+            }
+            _ if (self.list_private_holders(key, view).iter())
+                .any(|row| self.hides_held_key(row, key, viewer)) =>
+            {
+                true
             }
             _ if view.is_listed() => false,
             _ => {
@@ -315,7 +317,7 @@ impl State {
             || keys.into_iter().any(|key| self.hides_record(key, &reader.read_record(key), viewer))
     }
 
-    /// Refuses to lock `claim`, a key or a prefix, if it overlaps a private prefix of the resumable
+    /// Refuses to lock `claim`, a key or a prefix, if it overlaps a private prefix of the ended
     /// `holder` that `signer` may not read. Any later check of the request could depend on the
     /// presence or the size of a private record, and fail without abandoning `holder`.
     pub(crate) fn check_private_claim(
@@ -333,7 +335,7 @@ impl State {
             let (name, number) = (&self.get_principal(signer).name, holder.get_number());
             return Err(Error::Unauthorized(format!(
                 "principal {name:?} may not lock {claim:?}, which overlaps the private prefix \
-                 {prefix:?} of the resumable delegation {number}"
+                 {prefix:?} of the ended delegation {number}"
             )));
         }
         Ok(())

@@ -1,0 +1,117 @@
+//! What a principal learns of the private records of a resumable delegation by writing its keys.
+
+use crate::credits::*;
+use crate::fixture::*;
+
+const ACE: &str = "other/hand/ace";
+const STACK: &str = "other/hand/stack";
+const ABSENT: &str = "other/hand/king";
+const WALLET: &str = "other/wallet";
+
+/// Returns a resumable match. `ACE` holds 7, and `STACK` holds 9 and pays a refund of 2.
+fn revert_private_match() -> (Ledger, DelegationNumber) {
+    let mut ledger = create_ledger();
+    ledger.submit(OWNER, create_deposit("other/bank", 100)).unwrap();
+    let add = |record, delta| Operation::Add { record, offset: 0, delta };
+    let request = Delegate {
+        prefixes: KeyList::new(["other/hand/"]).unwrap(),
+        private_prefixes: KeyList::new(["other/hand/"]).unwrap(),
+        operations: encode_operations(&[add(0, 7), add(1, 9)]),
+        refunds: encode_operations(&[create_credit(1, "ann", 2)]),
+        ..create_delegate("private", &[ACE, STACK, WALLET])
+    };
+    let first = ledger.submit_delegate(request).unwrap();
+    revert_delegations(&mut ledger, first.lease);
+    // The predecessor's deadline must not end the privacy.
+    ledger.advance_blocks(20);
+    let second = ledger.resume_delegation(first.number).unwrap();
+    ledger.expire_lease(second.lease);
+    (ledger, second.number)
+}
+
+/// Returns whether `ACE`, `STACK` and `ABSENT` are private for the other owner.
+fn read_privacy(ledger: &Ledger) -> Vec<bool> {
+    let (key, valid_until_height) = (OTHER_OWNER, Height(u64::MAX));
+    let token =
+        Token { chain_id: CHAIN_ID, signer: key, valid_until_height, access: Access::Reader };
+    let viewer = ledger.state.find_viewer(Some(&token));
+    check_watches(&ledger.parent, ledger.get_effects(), viewer);
+    let query = Query::Records(KeyList::new([ACE, STACK, ABSENT]).unwrap());
+    let Ok(Answer::Records(records)) = ledger.state.answer_viewer(&query, viewer) else { panic!() };
+    records.metadata.iter().map(|record| record.is_private).collect()
+}
+
+#[test]
+fn records_stay_private_after_an_abandonment_by_a_principal_that_may_not_read_them() {
+    for cause in ["deadline", "close"] {
+        let (mut ledger, number) = revert_private_match();
+        let deadline = ledger.find_info(number).unwrap().end.unwrap().height + RESUMABLE_BLOCKS;
+        ledger.submit(OTHER_OWNER, create_deposit(WALLET, 1)).unwrap();
+        assert_matches!(ledger.get_end(number).2, Continuation::Terminal(_));
+        assert_eq!(read_balance(&ledger, "ann"), (102, 0));
+        assert_eq!(read_privacy(&ledger), [true; 3]);
+
+        for key in [ACE, STACK, ABSENT] {
+            let by_prefix = Delegate {
+                prefixes: KeyList::new([key]).unwrap(),
+                ..create_delegate("rival", &[""; 0])
+            };
+            for body in [
+                create_deposit(key, 0),
+                Body::Delegate(create_delegate("rival", &[key])),
+                Body::Delegate(by_prefix),
+            ] {
+                assert_matches!(ledger.submit(OTHER_OWNER, body), Err(Error::Unauthorized(_)));
+            }
+            let credit = create_write(&["other/bank"], &[create_credit(0, key, 1)]);
+            ledger.submit(OTHER_OWNER, credit).unwrap();
+            assert_eq!(read_privacy(&ledger), [true; 3], "{key}");
+        }
+        let checkpoint = ledger.state.answer_viewer(&Query::Checkpoint(number), Viewer::Anonymous);
+        assert_matches!(checkpoint, Ok(Answer::Checkpoint(Some(it))) if it.is_redacted);
+
+        ledger.skip_blocks(deadline.count_since(ledger.get_height()) - 2);
+        ledger.advance_blocks(1);
+        assert_eq!(read_privacy(&ledger), [true; 3]);
+        match cause {
+            "close" => ledger.submit_batch(OWNER, Body::Close(vec![number])).unwrap(),
+            _ => ledger.advance_blocks(1),
+        }
+        assert_eq!(read_privacy(&ledger), [false; 3], "{cause}");
+        assert!(!ledger.state.has_private_records());
+        assert_eq!([ACE, STACK, ABSENT].map(|key| read_balance(&ledger, key).0), [8, 8, 1]);
+    }
+}
+
+#[test]
+fn owner_publishes_private_records_by_its_own_write_or_finish() {
+    let (mut ledger, _) = revert_private_match();
+    ledger.submit(OWNER, create_deposit(WALLET, 1)).unwrap();
+    assert_eq!(read_privacy(&ledger), [false; 3]);
+
+    let (mut ledger, _) = revert_private_match();
+    ledger.submit(OTHER_OWNER, create_deposit(WALLET, 1)).unwrap();
+    ledger.register_lease("third");
+    let private_prefixes = KeyList::new([STACK]).unwrap();
+    let request = Delegate { private_prefixes, ..create_delegate("again", &[STACK]) };
+    let game = ledger.submit_delegate(request).unwrap();
+    assert_eq!(read_privacy(&ledger), [true; 3]);
+    ledger.commit_value(game, "shown", create_finish(""));
+    assert_eq!(read_privacy(&ledger), [true, false, true]);
+}
+
+#[test]
+fn quota_refuses_a_put_alike_for_a_present_and_an_absent_private_record() {
+    for is_abandoned in [false, true] {
+        let (mut ledger, _) = revert_private_match();
+        if is_abandoned {
+            ledger.submit(OTHER_OWNER, create_deposit(WALLET, 1)).unwrap();
+        }
+        let change = QuotaChange::Principal { name: "other".to_owned(), limit_bytes: Some(1) };
+        ledger.submit(ADMINISTRATOR, Body::SetQuota(change)).unwrap();
+        let [present, absent] =
+            [ACE, "other/hand/two"].map(|key| ledger.submit(OTHER_OWNER, create_put(key, "")));
+        assert_matches!(&absent, Err(Error::QuotaExceeded { .. }));
+        assert_eq!(present, absent);
+    }
+}
