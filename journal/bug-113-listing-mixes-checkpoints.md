@@ -1,7 +1,8 @@
-# Bug 113: a listing of several pages mixes one delegation's checkpoints
+# Bug 113: a listing of several pages mixed one delegation's checkpoints
 
-- **Found by** the independent test of the SDKs and the HTTP API, on `310bec8`, to which line numbers refer.
-- **Symptom.** With no fault, 5,000 wallets, two of which a match transfers between. `leasehold list` and `listRecords` sum to 5,000,000,008 of 5,000,000,000.
-- **Cause.** Each page is a new read at the latest height: crates/cli/src/client/records.rs (`list_records`), client-ffi/src/calls/client.rs (`create_listing`); `Query::ListRecords` has no height.
-- **Open.** Fix idea, untried: read every page at the height of the first.
-- **Test.** The case `clients/listing-mixes-checkpoints`.
+- **Found by** the independent test of the SDKs and the HTTP API.
+- **Symptom.** With no fault, 5,000 wallets, two of which a match transfers between. `leasehold list` and `listRecords` summed to 5,000,000,008 of 5,000,000,000.
+- **Cause.** Each page was a new read at the latest height.
+- **Fix.** Later pages name the first one's height (`Consistency::AtHeight`). A node answers from its retained blocks, or from up to 8 states that it keeps for listings in progress. The SDK asks the other nodes before it reports `gap`.
+- **Cost.** A kept state holds the earlier versions of the records that change meanwhile. A listing that pauses for over 10 minutes fails with `gap`, as can one that pauses for over 16 s while many others start. Rust and HTTP callers, who request each page themselves, must pass the height.
+- **Tests.** `a_listing_continues_on_the_state_of_its_first_page_until_it_is_idle` in `ledger-core`; the case `clients/listing-mixes-checkpoints`.

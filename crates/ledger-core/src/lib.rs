@@ -9,6 +9,7 @@ mod class;
 mod execution_timer;
 mod forwarding;
 mod leader;
+mod listed_states;
 mod message;
 mod preview;
 mod relay;

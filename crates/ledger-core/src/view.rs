@@ -13,6 +13,7 @@ use leasehold_protocol::{
 };
 
 use crate::Class;
+use crate::listed_states::ListedStates;
 
 /// A block and its effects.
 pub struct BlockRecord {
@@ -93,7 +94,7 @@ impl BlockRecord {
     }
 }
 
-/// Immutable once published, so any thread reads it without a lock.
+/// Immutable once published, except for `listed_states`, so any thread reads it without a lock.
 #[derive(Clone)]
 pub struct View {
     pub name: Arc<str>,
@@ -112,6 +113,7 @@ pub struct View {
     pub blocks: VecDeque<Arc<BlockRecord>>,
     /// For each of `blocks`, the position of the entry before it and the state there.
     parents: VecDeque<Arc<(LogPosition, State)>>,
+    pub(crate) listed_states: ListedStates,
 }
 
 impl View {
@@ -128,6 +130,7 @@ impl View {
             state,
             blocks: VecDeque::new(),
             parents: VecDeque::new(),
+            listed_states: ListedStates::default(),
         }
     }
 
@@ -148,6 +151,16 @@ impl View {
         let oldest = self.get_height() + 1 - self.blocks.len() as u64;
         let offset = height.0.checked_sub(oldest.0).ok_or(Error::Gap { oldest: oldest.0 })?;
         Ok(usize::try_from(offset).ok().and_then(|offset| self.blocks.get(offset)))
+    }
+
+    /// Returns the state at `height`, which this view has reached, or `Error::Gap`.
+    pub(crate) fn find_state(&self, height: Height) -> Result<State, Error> {
+        if let Some(state) = self.listed_states.find_state(height) {
+            return Ok(state);
+        }
+        let mut states = self.parents.iter().map(|parent| &parent.1).chain([&self.state]);
+        let oldest = self.get_height().0 - self.parents.len() as u64;
+        states.find(|state| state.get_height() == height).cloned().ok_or(Error::Gap { oldest })
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -189,6 +202,7 @@ impl View {
         (self.position, self.state) = (position, state);
         self.blocks.clear();
         self.parents.clear();
+        self.listed_states = ListedStates::default();
     }
 
     pub(crate) fn push_entry(&mut self, position: LogPosition, block: Option<Arc<BlockRecord>>) {
@@ -197,6 +211,7 @@ impl View {
         let parent_state = std::mem::replace(&mut self.state, block.effects.get_state().clone());
         self.parents.push_back(Arc::new((parent_position, parent_state)));
         self.blocks.push_back(block);
+        self.listed_states.evict_states(self.get_height());
         if self.blocks.len() as u64 > FEED_RETENTION_BLOCKS {
             self.blocks.pop_front();
             self.parents.pop_front();

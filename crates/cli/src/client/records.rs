@@ -186,7 +186,6 @@ pub(super) async fn get_records(context: &Context, arguments: GetArguments) -> R
     })
 }
 
-/// Each page is read at one height, so the listing is atomic only if its two heights are equal.
 pub(super) async fn list_records(context: &Context, arguments: ListArguments) -> Result {
     let ListArguments { prefix, mut after, limit, format, reader } = arguments;
     let client = reader.create_client(context)?;
@@ -195,7 +194,9 @@ pub(super) async fn list_records(context: &Context, arguments: ListArguments) ->
         let mut first_height = None;
         let height = loop {
             let page_length = (limit - listing.item_count as u32).min(MAX_RECORDS as u32);
-            let page = client.list_records(&prefix, after.as_deref(), page_length).await?;
+            let page = client
+                .list_records_at(first_height, &prefix, after.as_deref(), page_length)
+                .await?;
             let records = to_json_records(&page.records);
             listing.print_page(
                 &records,
@@ -208,15 +209,10 @@ pub(super) async fn list_records(context: &Context, arguments: ListArguments) ->
                 break page.records.height;
             }
         };
-        let first_height = first_height.unwrap_or(height);
         let fields =
-            json!({ "first_height": first_height, "height": height, "has_more": after.is_some() });
-        let heights = match first_height == height {
-            true => format!("at height {height}"),
-            false => format!("in pages, at heights {first_height} to {height}"),
-        };
+            json!({ "first_height": height, "height": height, "has_more": after.is_some() });
         let hint = after.map(|key| format!("; continue with --after {key:?}")).unwrap_or_default();
-        Ok(Summary { fields, last_line: Some(format!("({heights}{hint})")) })
+        Ok(Summary { fields, last_line: Some(format!("(at height {height}{hint})")) })
     };
     let result = print_pages.await;
     listing.finish_listing(result)

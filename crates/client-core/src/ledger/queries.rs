@@ -24,6 +24,8 @@ struct PendingQuery {
     credential: Option<Credential>,
     /// The node answers from its own state, and may wait for a block.
     is_local: bool,
+    /// The nodes still to ask for the state of a listing, which few of them keep.
+    gap_retry_count: usize,
     choice: NodeChoice,
     options: RequestOptions,
     deadline: Time,
@@ -67,13 +69,19 @@ impl Queries {
         if let Err(error) = check_limit(subject, encoding.len(), MAX_REQUEST_FRAME_BYTES) {
             return environment.fail_request(id, error);
         }
+        let consistency = match *request {
+            LedgerRequest::Query { consistency, .. } => consistency,
+            _ => Consistency::Linearizable,
+        };
         let query = PendingQuery {
             encoding,
             credential,
-            is_local: matches!(
-                request,
-                LedgerRequest::Query { consistency: Consistency::MinHeight(_), .. }
-            ),
+            is_local: consistency != Consistency::Linearizable,
+            gap_retry_count: if let Consistency::AtHeight(_) = consistency {
+                node_count
+            } else {
+                0
+            },
             choice,
             options,
             deadline: environment.now + options.timeout,
@@ -142,6 +150,13 @@ impl Queries {
                 nodes.set_suspect(node, true);
                 query.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
                 nodes.has_healthy_node() && !matches!(query.choice, NodeChoice::Only(_))
+            }
+            Error::Gap { .. }
+                if query.gap_retry_count > 0 && !matches!(query.choice, NodeChoice::Only(_)) =>
+            {
+                query.gap_retry_count -= 1;
+                query.choice = NodeChoice::Preferred(query.gap_retry_count as NodeIndex);
+                true
             }
             // The token was signed at an outdated height.
             Error::Expired { height, .. }

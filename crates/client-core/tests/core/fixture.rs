@@ -67,7 +67,7 @@ pub struct Fixture {
     pub peers: BTreeMap<ConnectionId, Peer>,
     received_bytes: BTreeMap<ConnectionId, u64>,
     established: BTreeSet<ConnectionId>,
-    requests: Vec<(ConnectionId, NodeIndex, LedgerRequest)>,
+    pub requests: Vec<(ConnectionId, NodeIndex, LedgerRequest)>,
 }
 
 impl Fixture {

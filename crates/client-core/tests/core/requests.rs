@@ -1,12 +1,13 @@
 //! Ledger transactions and reads.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leasehold_client_core::{NodeChoice, ReadOptions, RequestOptions};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
-    Answer, Body, ChainId, DelegationNumber, Error, Query, Records, WatchFilter,
+    Answer, Body, ChainId, Consistency, DelegationNumber, Error, Query, Records, WatchFilter,
 };
 
 use crate::fixture::{Fixture, Submission};
@@ -104,6 +105,26 @@ fn moves_a_read_off_a_silent_node_and_then_skips_that_node() {
         fixture.advance_time(Duration::from_millis(delay_ms));
         assert!(fixture.core.poll_reply().is_some_and(|(_, reply)| reply.is_ok()));
     }
+}
+
+#[test]
+fn asks_every_node_for_the_state_of_a_listing_before_it_reports_a_gap() {
+    let mut fixture = Fixture::new();
+    fixture.silent_nodes = [0, 1, 2, 3, 4].into();
+    let consistency = Consistency::AtHeight(fixture.get_height());
+    let read = ReadOptions { consistency, ..ReadOptions::default() };
+    let query = Query::ListRecords { prefix: String::new(), after: None, limit: 1 };
+    fixture.core.start_query(fixture.now, query, None, read, RequestOptions::default());
+    fixture.exchange_messages();
+    let mut connections = BTreeSet::new();
+    while let Some((connection, id)) = fixture.find_pending_query() {
+        assert!(fixture.core.poll_reply().is_none());
+        connections.insert(connection);
+        fixture.requests.clear();
+        let error = Error::Gap { oldest: 0 };
+        fixture.send_from_ledger(connection, LedgerResponse::Refused { id, error });
+    }
+    assert_eq!((connections.len(), take_error_codes(&mut fixture)), (5, vec!["gap"]));
 }
 
 fn start_query(fixture: &mut Fixture, query: Query, timeout: Duration) {

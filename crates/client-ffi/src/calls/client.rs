@@ -97,14 +97,18 @@ pub fn create_client_call(
 
 fn create_listing(client: Client, prefix: String) -> Call {
     // The last element is `None` after the last page.
-    let stream = to_stream((client, prefix, Some(None::<String>)), |(client, prefix, next)| {
-        Box::pin(async {
-            let Some(after) = next else { return Ok(None) };
-            let page = client.list_records(prefix, after.as_deref(), PAGE_LENGTH).await?;
-            *next = page.next_after.map(Some);
-            Ok(Some(page.records.to_value()))
-        })
-    });
+    let stream = to_stream(
+        (client, prefix, None, Some(None::<String>)),
+        |(client, prefix, height, next)| {
+            Box::pin(async {
+                let Some(after) = next else { return Ok(None) };
+                let page =
+                    client.list_records_at(*height, prefix, after.as_deref(), PAGE_LENGTH).await?;
+                (*height, *next) = (Some(page.records.height), page.next_after.map(Some));
+                Ok(Some(page.records.to_value()))
+            })
+        },
+    );
     Box::pin(async { Ok(stream) })
 }
 

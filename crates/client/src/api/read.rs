@@ -49,8 +49,21 @@ impl Client {
     }
 
     /// Returns at most `limit` present records whose keys start with `prefix` and follow `after`.
+    /// Each call is a new read: [`list_records_at`](Self::list_records_at) continues one.
     pub async fn list_records(
         &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: u32,
+    ) -> Result<RecordPage> {
+        self.list_records_at(None, prefix, after, limit).await
+    }
+
+    /// As [`list_records`](Self::list_records), at the `height` of an earlier page if there is one,
+    /// so that the pages are one atomic read. Fails with `Gap` once no node has that state.
+    pub async fn list_records_at(
+        &self,
+        height: Option<Height>,
         prefix: &str,
         after: Option<&str>,
         limit: u32,
@@ -60,10 +73,14 @@ impl Client {
             after: after.map(str::to_owned),
             limit,
         };
-        query!(self, request, (height, Answer::Listing { keys, records, has_more }) => {
-            let next_after = keys.iter().last().filter(|_| has_more).map(str::to_owned);
-            Ok(RecordPage { records: Records { height, keys, records }, next_after })
-        })
+        let consistency = height.map_or(Consistency::Linearizable, Consistency::AtHeight);
+        match self.query(request, ReadOptions { consistency, ..ReadOptions::default() }).await? {
+            (height, Answer::Listing { keys, records, has_more }) => {
+                let next_after = keys.iter().last().filter(|_| has_more).map(str::to_owned);
+                Ok(RecordPage { records: Records { height, keys, records }, next_after })
+            }
+            _ => Err(Error::unexpected_response()),
+        }
     }
 
     /// Waits until no delegation locks any of `keys`, and returns their records. The timeout limits

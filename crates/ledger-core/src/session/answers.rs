@@ -1,6 +1,7 @@
 //! Computes the answers of one connection. A long listing takes several calls, so that it does not
 //! occupy the driver's thread.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -41,24 +42,24 @@ impl Answers {
         read: Read,
         tokens: &mut Tokens,
     ) -> Option<(Read, AnswerResult)> {
-        let (state, query) = (&view.state, read.query.as_ref().expect("the caller checked it"));
-        let token = read.token.as_ref().filter(|_| state.has_private_records());
-        let token = match read.check_view(view).and_then(|()| tokens.verify_token(token, state)) {
-            Ok(token) => token,
+        let query = read.query.as_ref().expect("the caller checked it");
+        if matches!(query, Query::ListRecords { .. }) && self.scan.is_some() {
+            self.waiting.push_back(read);
+            return None;
+        }
+        let (state, token) = match select_state(view, &read, tokens) {
+            Ok(selected) => selected,
             Err(error) => return Some((read, Err(error))),
         };
         let viewer = state.find_viewer(token.as_deref());
         let result = match query {
-            Query::ListRecords { .. } if self.scan.is_some() => {
-                self.waiting.push_back(read);
-                return None;
-            }
             Query::ListRecords { prefix, after, limit } => {
                 match Listing::new(prefix, after.as_deref(), *limit) {
-                    Ok(mut listing) => match listing.scan_slice(state, viewer).transpose() {
+                    Ok(mut listing) => match listing.scan_slice(&state, viewer).transpose() {
                         Some(result) => result,
                         None => {
-                            self.scan = Some(Scan { read, listing, state: state.clone(), token });
+                            let state = state.into_owned();
+                            self.scan = Some(Scan { read, listing, state, token });
                             return None;
                         }
                     },
@@ -67,7 +68,7 @@ impl Answers {
             }
             _ => state.answer_viewer(query, viewer),
         };
-        Some((read, result.map(|answer| (state.get_height(), answer))))
+        Some((read, result.map(|answer| complete_answer(view, &state, answer))))
     }
 
     /// Scans one slice.
@@ -88,7 +89,33 @@ impl Answers {
             ))),
             false => listing.scan_slice(state, state.find_viewer(token.as_deref())).transpose()?,
         };
-        let result = result.map(|answer| (state.get_height(), answer));
+        let result = result.map(|answer| complete_answer(view, state, answer));
         Some((self.scan.take()?.read, result))
     }
+}
+
+/// Returns the state that answers `read`, and its token.
+fn select_state<'a>(
+    view: &'a View,
+    read: &Read,
+    tokens: &mut Tokens,
+) -> Result<(Cow<'a, State>, Option<Arc<Token>>), Error> {
+    read.check_view(view)?;
+    let state = match read.exact_height {
+        Some(height) => Cow::Owned(view.find_state(height)?),
+        None => Cow::Borrowed(&view.state),
+    };
+    let token = read.token.as_ref().filter(|_| state.has_private_records());
+    let token = tokens.verify_token(token, &view.state)?;
+    if read.exact_height.is_some() {
+        view.state.check_unchanged_rights(&state, token.as_deref())?;
+    }
+    Ok((state, token))
+}
+
+fn complete_answer(view: &View, state: &State, answer: Answer) -> (Height, Answer) {
+    if matches!(answer, Answer::Listing { has_more: true, .. }) {
+        view.listed_states.retain_state(state, view.get_height());
+    }
+    (state.get_height(), answer)
 }

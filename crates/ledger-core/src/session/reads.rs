@@ -34,6 +34,8 @@ pub(super) struct Read {
     /// Instead of a query: a transaction that this node would refuse, if its state is current.
     transaction: Option<Bytes>,
     min_height: Height,
+    /// The height of the state that answers, if that is not the latest.
+    pub exact_height: Option<Height>,
     byte_count: usize,
     pub deadline: Time,
 }
@@ -81,10 +83,19 @@ impl Reads {
     ) -> Result<(), Error> {
         let (min_height, is_local) = match consistency {
             Consistency::Linearizable => (Height::ZERO, false),
-            Consistency::MinHeight(height) => (height, !is_ahead(view, height, &query)),
+            Consistency::MinHeight(height) | Consistency::AtHeight(height) => {
+                (height, !is_ahead(view, height, &query))
+            }
         };
+        let exact_height = matches!(consistency, Consistency::AtHeight(_)).then_some(min_height);
+        if exact_height.is_some() && !matches!(query, Query::ListRecords { .. }) {
+            return Err(Error::Invalid(
+                "only a listing of records continues at a height".to_owned(),
+            ));
+        }
         let byte_count = byte_count + token.as_ref().map_or(0, Bytes::len);
-        let read = Read { token, ..self.admit_read(now, id, Some(query), min_height, byte_count)? };
+        let read = self.admit_read(now, id, Some(query), min_height, byte_count)?;
+        let read = Read { token, exact_height, ..read };
         match is_local {
             true => self.add_poll(view, read),
             false => self.unconfirmed.push_back((self.open_batch, read)),
@@ -135,7 +146,16 @@ impl Reads {
         }
         self.pending_bytes += byte_count;
         let deadline = now + READ_TIMEOUT;
-        Ok(Read { id, query, token: None, transaction: None, min_height, byte_count, deadline })
+        Ok(Read {
+            id,
+            query,
+            token: None,
+            transaction: None,
+            min_height,
+            exact_height: None,
+            byte_count,
+            deadline,
+        })
     }
 
     fn add_poll(&mut self, view: &View, read: Read) {

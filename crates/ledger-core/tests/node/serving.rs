@@ -85,6 +85,50 @@ fn a_listing_over_many_absent_keys_yields_to_other_reads_and_keeps_its_height() 
     assert_eq!(node.sessions[ALICE].get_deadline(), None);
 }
 
+/// Returns the height and the values of a page of one record, or the code of its refusal.
+fn list_page(
+    node: &mut Node,
+    consistency: Consistency,
+    after: &str,
+) -> Result<(Height, Vec<u8>), &'static str> {
+    let query =
+        Query::ListRecords { prefix: String::new(), after: Some(after.to_owned()), limit: 1 };
+    node.send_request(BOB, LedgerRequest::Query { id: 1, consistency, query });
+    match node.take_responses(BOB).remove(0) {
+        LedgerResponse::Answer { height, answer: Answer::Listing { records, .. }, .. } => {
+            Ok((height, records.values.get_value(0).unwrap().to_vec()))
+        }
+        LedgerResponse::Refused { error, .. } => Err(error.get_code()),
+        response => panic!("{response:?}"),
+    }
+}
+
+#[test]
+fn a_listing_continues_on_the_state_of_its_first_page_until_it_is_idle() {
+    let mut node = Node::start_leading();
+    ["a", "b", "c"].iter().for_each(|key| node.submit_body(ALICE, create_write(key, b"old")));
+    let (height, latest) = (node.run_block().height, Consistency::MinHeight(Height(0)));
+    let expected = Ok((height, b"old".to_vec()));
+    assert_eq!(list_page(&mut node, latest, ""), expected);
+    node.submit_body(ALICE, create_write("b", b"new"));
+    // The pauses outlast the retained blocks. Later, other listings start in every block.
+    for (block_count, is_busy) in [(100, false), (90, true), (150, true), (1500, false)] {
+        for _ in 0..block_count {
+            node.run_block();
+            assert!(!is_busy || list_page(&mut node, latest, "").is_ok());
+        }
+        assert_eq!(list_page(&mut node, Consistency::AtHeight(height), "a"), expected);
+    }
+    let recent = node.get_view().get_height() - 5;
+    assert_eq!(
+        list_page(&mut node, Consistency::AtHeight(recent), "a"),
+        Ok((recent, b"new".to_vec()))
+    );
+    assert_eq!(list_page(&mut node, Consistency::AtHeight(height + 1), "a"), Err("gap"));
+    (0..1501).for_each(|_| drop(node.run_block()));
+    assert_eq!(list_page(&mut node, Consistency::AtHeight(height), "a"), Err("gap"));
+}
+
 #[test]
 fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
     let mut node = Node::start_leading();

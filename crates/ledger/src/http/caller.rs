@@ -9,10 +9,10 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use bytes::Bytes;
 use leasehold_ledger_core::Tokens;
-use leasehold_protocol::{Answer, Error, Height, Query, Token, parse_token};
+use leasehold_protocol::{Answer, Consistency, Error, Height, Query, Token, parse_token};
 
 use super::error::ApiResult;
-use super::server::Server;
+use super::server::{Server, to_consistency};
 
 /// The server, as one request may read it.
 pub(super) struct Caller {
@@ -50,7 +50,15 @@ impl Caller {
         min_height: Option<Height>,
         query: Query,
     ) -> ApiResult<(Height, Answer)> {
-        self.server.run_query_with_token(min_height, query, self.token.clone()).await
+        self.run_query_at(to_consistency(min_height), query).await
+    }
+
+    pub async fn run_query_at(
+        &self,
+        consistency: Consistency,
+        query: Query,
+    ) -> ApiResult<(Height, Answer)> {
+        self.server.run_query_with_token(consistency, query, self.token.clone()).await
     }
 
     /// For a handler that reads a state itself.

@@ -2,14 +2,14 @@
 
 use leasehold_api::{RecordPage, RecordsResponse, convert_records};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
-use leasehold_protocol::{self as protocol, Answer, Error, Height, KeyList};
+use leasehold_protocol::{self as protocol, Answer, Consistency, Error, Height, KeyList};
 use serde::Deserialize;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::caller::Caller;
 use super::error::{ApiResult, JsonBody, Query};
-use super::server::{ReadParameters, check_page_length, read_answer};
+use super::server::{ReadParameters, check_page_length, to_consistency};
 
 /// A read of this many keys has at most 4 MiB of values.
 const MAX_SMALL_READ_KEYS: usize = 64;
@@ -82,6 +82,9 @@ pub(super) struct ListingParameters {
     /// A page may be shorter.
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<u32>,
+    /// The `height` of the first page, which makes the pages one atomic read. Fails with `gap` if
+    /// this node no longer has that state.
+    height: Option<u64>,
     /// Reads this node's own state, at this height or later. The default is a linearizable read.
     min_height: Option<u64>,
 }
@@ -152,11 +155,23 @@ async fn serve_records(server: &Caller, keys: Vec<Key>, min_height: Option<u64>)
     responses((status = OK, description = "One page", body = RecordPage)))]
 pub(super) async fn list_records(
     server: Caller,
-    Query(ListingParameters { prefix, after, limit, min_height }): Query<ListingParameters>,
+    Query(ListingParameters { prefix, after, limit, height, min_height }): Query<ListingParameters>,
 ) -> ApiResult {
     let (prefix, limit) = (prefix.unwrap_or_default(), check_page_length(limit)?);
     let query = protocol::Query::ListRecords { prefix, after, limit };
-    read_answer!(let (height, Answer::Listing { keys, records, has_more }) = server, min_height.map(Height), query);
+    let consistency = match (height.map(Height), min_height.map(Height)) {
+        (Some(_), Some(_)) => {
+            return Err(
+                Error::Invalid("pass only one of `height` and `min_height`".to_owned()).into()
+            );
+        }
+        (Some(height), None) => Consistency::AtHeight(height),
+        (None, min_height) => to_consistency(min_height),
+    };
+    let (height, answer) = server.run_query_at(consistency, query).await?;
+    let Answer::Listing { keys, records, has_more } = answer else {
+        unreachable!("the query lists records")
+    };
     let records = convert_records(keys.iter(), &records);
     server.respond_with(&RecordPage { height: height.0, records, has_more })
 }

@@ -79,6 +79,10 @@ macro_rules! read_answer {
 }
 pub(super) use read_answer;
 
+pub(super) fn to_consistency(min_height: Option<Height>) -> Consistency {
+    min_height.map_or(Consistency::Linearizable, Consistency::MinHeight)
+}
+
 impl Server {
     pub fn new(node: NodeHandle) -> io::Result<Arc<Self>> {
         let config = node.get_config();
@@ -100,17 +104,18 @@ impl Server {
         min_height: Option<Height>,
         query: Query,
     ) -> ApiResult<(Height, Answer)> {
-        self.run_query_with_token(min_height, query, None).await
+        self.run_query_with_token(to_consistency(min_height), query, None).await
     }
 
     pub async fn run_query_with_token(
         &self,
-        min_height: Option<Height>,
+        consistency: Consistency,
         query: Query,
         token: Option<Bytes>,
     ) -> ApiResult<(Height, Answer)> {
-        min_height.map(|height| self.check_reachable(height)).transpose()?;
-        let consistency = min_height.map_or(Consistency::Linearizable, Consistency::MinHeight);
+        if let Consistency::MinHeight(height) | Consistency::AtHeight(height) = consistency {
+            self.check_reachable(height)?;
+        }
         Ok(self.node.query(consistency, query, token).await?)
     }
 
