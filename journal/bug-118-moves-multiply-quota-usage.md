@@ -1,7 +1,8 @@
-# Bug 118: moves multiply quota usage without a bound, and resumes are then refused
+# Bug 118: moves multiplied quota usage without a bound, and resumes were then refused
 
-- **Found by** the independent test of executors and checkpoints, on `310bec8`, to which line numbers refer.
-- **Symptom.** 100 matches hold 46 MiB under a quota of 64 MiB, and change their records without any growth. Two rolling restarts of two executors (SIGTERM only) take the usage to 69, 115, 161 and 207 MiB, for 10 minutes. If an executor crashes meanwhile, `resume` gets `quota_exceeded`. With `autoResume`, all 100 matches stayed ended, and `Delegation.resume()` only said "timed out: waited 30000 ms for a snapshot".
-- **Cause.** A moved predecessor keeps its row for `RESUMABLE_BLOCKS` (`ledger-state/src/execute/life_cycle.rs`, `end_delegation`), although nothing was rolled back to it. It is charged for every value that it changed (`ledger-state/src/delegation.rs:137`), beside the successor's full charge. Commits (moves) skip the quota check (`execute/quota.rs:31`), as do reassignments, and no allowance covers this growth. A resume doubles the charge likewise.
-- **Open.** Fix idea, untried: stop charging a moved predecessor for values that no rollback needs.
-- **Test.** The case `executor/moves-multiply-quota-usage`.
+- **Found by** the independent test of executors and checkpoints.
+- **Symptom.** 100 matches held 46 MiB under a quota of 64 MiB, and changed their records without growth. Two rolling restarts took the usage to 207 MiB for 10 minutes. After a crash, `resume` got `quota_exceeded`. The chain's limit was passed in the same way.
+- **Cause.** A moved predecessor kept its row and its changed values for 10 minutes, although nothing was rolled back to it. No quota can refuse a move, and reassignments had no check either.
+- **Fix.** From block version 5, a moved row is archived in its last block. It is kept only if its name continued after a revert in the last 10 minutes, when a replay can still be rolled back to it, and only while both quotas have free bytes. A reassignment has the limit of a resume.
+- **Cost.** At a full quota, a client whose replay a move interrupts can get its rollback without a state. Far above a limit, a match is not reassigned, and stays resumable.
+- **Tests.** `moves_keep_earlier_values_only_for_a_recent_revert_and_within_the_quota`, `reassignment_has_the_limit_of_a_resume`; the case `executor/moves-multiply-quota-usage`.

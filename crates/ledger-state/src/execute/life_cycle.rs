@@ -111,6 +111,11 @@ impl PendingBlock {
             },
         });
         self.state.maps.archive.record_successor(assignment);
+        if self.state.uses_rules_of(BlockVersion::Five)
+            && predecessor.end.as_ref().is_some_and(|end| end.is_reverted)
+        {
+            self.state.maps.archive.record_recovery(assignment);
+        }
         assignment
     }
 
@@ -183,6 +188,9 @@ impl PendingBlock {
                     row.contents.is_split() && self.state.uses_rules_of(BlockVersion::Three);
                 (Task::Archive, end.height + if is_kept { FEED_RETENTION_BLOCKS } else { 0 })
             }
+            Continuation::Successor(_) if !end.is_reverted && !self.keeps_moved_row(row) => {
+                (Task::Archive, end.height)
+            }
             Continuation::Terminal(_) | Continuation::Successor(_) => {
                 (Task::Archive, end.height + RESUMABLE_BLOCKS)
             }
@@ -193,6 +201,16 @@ impl PendingBlock {
         self.state.maps.indexes.remove_active(&row);
         self.record_continuation(&row);
         row.assignment.lease
+    }
+
+    /// Whether `row` outlasts its move. Only a client that still recovers from an earlier revert can
+    /// be rolled back to it. No quota can refuse a move, so one that is full keeps no such row.
+    fn keeps_moved_row(&self, row: &Delegation) -> bool {
+        let recovery_height = self.state.maps.archive.find_recovery_height(row.assignment.origin);
+        let quotas = [self.state.get_quota(row.lineage.owner), self.state.get_chain_quota()];
+        !self.state.uses_rules_of(BlockVersion::Five)
+            || (recovery_height.is_some_and(|it| self.get_height() <= it + RESUMABLE_BLOCKS)
+                && quotas.iter().all(|quota| quota.get_free_bytes() > 0))
     }
 
     /// Replaces `Continuation::Resumable`.

@@ -8,14 +8,15 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use leasehold_protocol::{
-    Body, Effect, Error, Parameters, PrincipalId, Quota, QuotaChange, SignedTransaction, Usage,
-    UsageKind, iterate_credits,
+    BlockVersion, Body, Effect, Error, Parameters, PrincipalId, Quota, QuotaChange,
+    SignedTransaction, Usage, UsageKind, iterate_credits,
 };
 
 use super::PendingBlock;
 use super::change::Change;
 use super::settlement::Prerequisites;
 use crate::State;
+use crate::delegation::Delegation;
 use crate::records::{RecordReader, RecordView, RecordWrite};
 
 /// No transaction adds this much, so none is measured while a quota has more free bytes.
@@ -58,7 +59,7 @@ impl PendingBlock {
         });
         for (index, (subject, after)) in subjects.into_iter().zip(after).enumerate() {
             let Quota { usage, limit_bytes: limit } = after;
-            let reserve = (limit / RESERVE_DIVISOR).max(MIN_RESERVE_BYTES) * u64::from(has_reserve);
+            let reserve = compute_reserve_bytes(limit) * u64::from(has_reserve);
             let size = usage.get_total_bytes();
             let exceeds = |base: &[Quota; 2]| has_grown(&base[index].usage, &usage);
             if size > limit.saturating_add(reserve)
@@ -107,6 +108,17 @@ impl PendingBlock {
         Some([state.get_quota(signer), state.get_chain_quota()])
     }
 
+    /// Whether the reserves have room for a successor of `row` that the ledger starts itself. The
+    /// predecessor then stays charged for at most what it is now.
+    pub(super) fn has_reserve_for(&self, row: &Delegation) -> bool {
+        let quotas = [self.state.get_quota(row.lineage.owner), self.state.get_chain_quota()];
+        let has_room = |Quota { usage, limit_bytes }| {
+            usage.get_total_bytes() + row.count_charged_bytes()
+                <= u64::saturating_add(limit_bytes, compute_reserve_bytes(limit_bytes))
+        };
+        !self.state.uses_rules_of(BlockVersion::Five) || quotas.into_iter().all(has_room)
+    }
+
     pub(super) fn apply_quota_change(&mut self, change: &QuotaChange) -> Result<Effect, Error> {
         match *change {
             QuotaChange::Chain(limit_bytes) => self.state.header.max_state_bytes = limit_bytes,
@@ -134,6 +146,10 @@ impl PendingBlock {
             header.default_quota_bytes = header.default_quota_bytes.max(min_bytes);
         }
     }
+}
+
+fn compute_reserve_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / RESERVE_DIVISOR).max(MIN_RESERVE_BYTES)
 }
 
 /// An outcome is not growth either: every name that was admitted gets exactly one.

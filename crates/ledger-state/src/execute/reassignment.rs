@@ -102,7 +102,10 @@ impl PendingBlock {
     fn reassign_delegation(&mut self, number: DelegationNumber) -> Option<()> {
         let row = self.state.find_delegation(number).filter(|row| row.reserved_until.is_some())?;
         let owner = self.state.get_principal(row.lineage.owner);
-        if owner.keys.is_empty() || row.lineage.find_forbidden_key(owner).is_some() {
+        if owner.keys.is_empty()
+            || row.lineage.find_forbidden_key(owner).is_some()
+            || !self.has_reserve_for(row)
+        {
             return None;
         }
         let count = row.count_reassignments(row.end.as_ref()?.height) + 1;

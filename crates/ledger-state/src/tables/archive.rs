@@ -2,7 +2,7 @@
 
 use leasehold_protocol::limits::OUTCOME_RETENTION_BLOCKS;
 use leasehold_protocol::{
-    Assignment, Continuation, DelegationInfo, DelegationNumber, End, UsageKind,
+    Assignment, Continuation, DelegationInfo, DelegationNumber, End, Height, UsageKind,
 };
 
 use super::tasks::Task;
@@ -16,6 +16,7 @@ define_map_set! {
         /// `(number)` to `DelegationInfo`. Each has a `Task::ForgetDelegation`.
         archive: ByteMap,
         /// `(origin)` to the latest number, for the names that have had a successor.
+        /// `(origin, 0)` to the start height of the last successor that followed a revert.
         latest_numbers: ByteMap,
     }
 }
@@ -42,6 +43,16 @@ impl Archive {
     pub fn record_successor(&mut self, successor: Assignment) {
         self.latest_numbers.insert_encoded(&encode_tuple(&[successor.origin.0]), &successor.number);
     }
+
+    pub fn record_recovery(&mut self, successor: Assignment) {
+        let key = encode_tuple(&[successor.origin.0, 0]);
+        self.latest_numbers.insert_encoded(&key, &successor.start_height);
+    }
+
+    /// Returns the height at which the name last continued after a revert.
+    pub fn find_recovery_height(&self, origin: DelegationNumber) -> Option<Height> {
+        self.latest_numbers.get_decoded(&encode_tuple(&[origin.0, 0]))
+    }
 }
 
 impl State {
@@ -67,6 +78,7 @@ impl State {
         self.remove_charged(&ARCHIVE, &encode_tuple(&[number.0]));
         if is_terminal(info.end.as_ref()) {
             self.maps.archive.latest_numbers.remove_tuple(&[info.assignment.origin.0]);
+            self.maps.archive.latest_numbers.remove_tuple(&[info.assignment.origin.0, 0]);
             self.forget_name(info.owner, &info.name);
         }
     }

@@ -198,3 +198,47 @@ fn returned_records_are_writable_and_closable_far_above_a_quota() {
     assert_matches!(growth, Err(Error::QuotaExceeded { .. }));
     pay_credit(&mut ledger, "closed/spare", 1);
 }
+
+/// Returns the usage of the owner after each of 8 moves, before which a record of 60 kB changes.
+fn measure_moves(is_reverted: bool, limit_bytes: u64) -> Vec<u64> {
+    let (mut ledger, mut game) = Ledger::with_delegation();
+    if is_reverted {
+        revert_delegations(&mut ledger, game.lease);
+        game = ledger.resume_delegation(game.number).unwrap();
+    }
+    ledger.register_lease("third");
+    set_quota(&mut ledger, "owner", Some(limit_bytes));
+    let move_match = |index: u8| {
+        ledger.commit_value(game, &index.to_string().repeat(60_000), Some(Ending::Moved));
+        let Continuation::Successor(successor) = ledger.get_end(game.number).2 else { panic!() };
+        game = successor;
+        ledger.state.get_quota(OWNER_ID).usage.get_total_bytes()
+    };
+    (0..8).map(move_match).collect()
+}
+
+#[test]
+fn moves_keep_earlier_values_only_for_a_recent_revert_and_within_the_quota() {
+    let usages = measure_moves(false, u64::MAX);
+    assert!(usages.iter().all(|&bytes| bytes < 70_000), "{usages:?}");
+    let usages = measure_moves(true, LIMIT);
+    assert!((LIMIT - 70_000..=LIMIT).contains(&usages[7]), "{usages:?}");
+}
+
+#[test]
+fn reassignment_has_the_limit_of_a_resume() {
+    let mut ledger = Ledger::new();
+    for index in 0..300 {
+        let put = create_put(&format!("fill/{index}"), &"x".repeat(MAX_RECORD_BYTES));
+        ledger.submit(OWNER, put).unwrap();
+        ledger.advance_blocks(1);
+    }
+    let lease = ledger.register_lease("first");
+    let request = Delegate { reassigns: true, ..create_delegate("match", &["a"]) };
+    let game = ledger.submit_delegate(request).unwrap();
+    ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(1))).unwrap();
+    revert_delegations(&mut ledger, lease);
+    assert_eq!(ledger.get_end(game.number).2, Continuation::Resumable);
+    ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(4 << 20))).unwrap();
+    assert_matches!(ledger.get_end(game.number).2, Continuation::Successor(_));
+}
