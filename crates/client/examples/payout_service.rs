@@ -3,7 +3,7 @@
 //!
 //! A match that times out or is abandoned needs nothing from it: the ledger refunds each `fee`.
 
-use leasehold_client::protocol::{Error as Refusal, Outcome, PrincipalInfo, check_key};
+use leasehold_client::protocol::{Error as Refusal, Outcome, check_key};
 use leasehold_client::{Client, Error, Result, Transaction};
 
 const CURSOR: &str = "payout/cursor";
@@ -16,9 +16,11 @@ async fn main() -> Result<()> {
 
 /// Pays only to keys under `wallet_prefix`.
 pub async fn run_service(client: &Client, wallet_prefix: &str) -> Result<()> {
-    let owner = client.get_own_principal().await?;
+    let mut batch_size = 1000;
     loop {
-        match pay_next_matches(client, &owner, wallet_prefix).await {
+        match pay_next_matches(client, wallet_prefix, batch_size).await {
+            // The chain's write budget limits the size of a transaction.
+            Err(Error::Refused(Refusal::TooLarge { .. })) if batch_size > 1 => batch_size /= 2,
             // Another copy came first, or the ledger is down. The next round reads the cursor again.
             Err(Error::Refused(Refusal::OperationFailed { .. } | Refusal::Delegated { .. }))
             | Err(Error::Refused(Refusal::Unavailable(_) | Refusal::Overloaded { .. }))
@@ -28,16 +30,13 @@ pub async fn run_service(client: &Client, wallet_prefix: &str) -> Result<()> {
     }
 }
 
-async fn pay_next_matches(
-    client: &Client,
-    owner: &PrincipalInfo,
-    wallet_prefix: &str,
-) -> Result<()> {
+async fn pay_next_matches(client: &Client, wallet_prefix: &str, batch_size: usize) -> Result<()> {
+    let owner = client.get_own_principal().await?;
     let stored = client.read([CURSOR]).await?;
     let cursor = stored.get_integer(CURSOR).expect("the cursor is an integer");
     // The first start has no cursor, and begins at the oldest outcome that the ledger retains.
     let cursor = Some(cursor).filter(|&cursor| cursor > 0);
-    let entries = client.follow_outcomes(Some(owner.id), cursor).next_outcomes(1000).await?;
+    let entries = client.follow_outcomes(Some(owner.id), cursor).next_outcomes(batch_size).await?;
     let is_writable = |key: &str| check_key(key).is_ok() && owner.principal.may_write(key);
     let pool_keys: Vec<_> = entries.iter().map(|entry| format!("{}/pool", entry.name)).collect();
     let pools = client.read(pool_keys.iter().filter(|key| is_writable(key))).await?;

@@ -123,7 +123,7 @@ try_install_node() {
 
 fetch_url() {
     curl --silent --fail --cacert "$deployment/monitoring/ca.pem" \
-        --max-time 5 --retry 600 --retry-delay 1 --retry-max-time 600 --retry-all-errors "$@"
+        --max-time 15 --retry 600 --retry-delay 1 --retry-max-time 600 --retry-all-errors "$@"
 }
 
 # Returns once every process of the node is ready, and fails after 10 minutes.

@@ -39,6 +39,11 @@ impl Connector {
         self.connect_with_timeout(address, None).await
     }
 
+    /// Waits for the first lookup of the host, so that a caller's short timeout need not cover it.
+    pub async fn wait_for_lookup(&self, address: &str) {
+        drop(self.resolver.resolve_address(address).await);
+    }
+
     /// For a link between two nodes: the server's certificate must name `identity` and the host.
     pub async fn connect_to_node(
         &self,

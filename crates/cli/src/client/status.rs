@@ -18,6 +18,8 @@ use super::quotas::summarize_quotas;
 
 /// A node that takes longer is shown as unreachable.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For any node's answer. It covers a name lookup with two silent name servers.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
 /// A voter that is further behind the leader does not count as current.
 const MAX_LAG_BLOCKS: u64 = 3;
 
@@ -66,12 +68,14 @@ struct Executor {
 
 pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -> Result {
     let start_time = Instant::now();
+    let retry_duration = match arguments.wait_until_safe {
+        Some(_) => context.timeout,
+        None => context.timeout.min(FIRST_ANSWER_TIMEOUT),
+    };
     loop {
         let status = match read_cluster_status(context).await {
             Err(Failure(error))
-                if arguments.wait_until_safe.is_some()
-                    && error.code == "unavailable"
-                    && start_time.elapsed() < context.timeout =>
+                if error.code == "unavailable" && start_time.elapsed() < retry_duration =>
             {
                 tokio::time::sleep(BLOCK_TIME).await;
                 continue;

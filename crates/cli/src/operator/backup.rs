@@ -50,7 +50,8 @@ pub struct RestoreArguments {
 pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     let mut backup = PendingBackup::create(&arguments.file)?;
     let profile = arguments.profile.load_profile()?;
-    let mut nodes = connect_to_nodes(&profile).await?;
+    let connector = profile.create_connector()?;
+    let mut nodes = connect_to_nodes(&profile, &connector).await?;
     let preference =
         [NodeRole::Replica, NodeRole::Follower, NodeRole::Leader, NodeRole::Recovering];
     nodes.sort_by_key(|ConnectedNode { status, .. }| {
@@ -75,7 +76,7 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
         }
         backup = PendingBackup::create(&arguments.file)?;
         // The other connections have been idle, and may have been closed.
-        nodes = connect_to_nodes(&profile).await?;
+        nodes = connect_to_nodes(&profile, &connector).await?;
     }
 }
 

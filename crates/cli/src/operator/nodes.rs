@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use leasehold_config::Profile;
+use leasehold_net::Connector;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
 use leasehold_protocol::{NodeRole, NodeStatus, SignaturePurpose};
 use leasehold_rpc::{NodeConnection, limit_duration};
@@ -46,13 +47,18 @@ impl ConnectedNode {
 }
 
 /// Returns the nodes that answer, or the first node's error if none does.
-pub async fn connect_to_nodes(profile: &Profile) -> Result<Vec<ConnectedNode>> {
-    let (connector, addresses) = (&profile.create_connector()?, profile.list_ledger_addresses());
-    let attempts = addresses.iter().map(|address| {
+pub async fn connect_to_nodes(
+    profile: &Profile,
+    connector: &Connector,
+) -> Result<Vec<ConnectedNode>> {
+    let addresses = profile.list_ledger_addresses();
+    let attempts = addresses.iter().map(async |address| {
+        connector.wait_for_lookup(address).await;
         limit_duration(STATUS_TIMEOUT, async move {
             let mut connection = NodeConnection::open(connector, address, profile.chain_id).await?;
             Ok(ConnectedNode { status: connection.get_status().await?, connection })
         })
+        .await
     });
     let mut results = join_all(attempts).await;
     if results.iter().any(Result::is_ok) {
@@ -76,7 +82,8 @@ fn find_leader(nodes: &[ConnectedNode]) -> Option<NodeStatus> {
 
 pub async fn transfer_leadership(arguments: TransferArguments) -> Result<()> {
     let profile = arguments.profile.load_profile()?;
-    let mut nodes = connect_to_nodes(&profile).await?;
+    let connector = profile.create_connector()?;
+    let mut nodes = connect_to_nodes(&profile, &connector).await?;
     let old_leader = find_leader(&nodes).context("no voter leads")?;
     if arguments.target.as_ref() == Some(&old_leader.name) {
         print_line!("{} leads already", old_leader.name);
@@ -88,7 +95,7 @@ pub async fn transfer_leadership(arguments: TransferArguments) -> Result<()> {
     let new_leader = limit_duration(TRANSFER_TIMEOUT, async {
         leader_node.start_operation(&profile, NodeOperation::TransferLeadership(target)).await?;
         loop {
-            match find_leader(&connect_to_nodes(&profile).await?) {
+            match find_leader(&connect_to_nodes(&profile, &connector).await?) {
                 Some(leader) if leader.term > old_leader.term => return Ok(leader),
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }

@@ -54,8 +54,19 @@ impl Handle {
                 context.ledger.nodes.raise_height(context.environment.now, watermark.height);
                 self.outcomes.report_committed(&mut context.environment, watermark);
             }
-            ExecutorResponse::Update { sequence, origin, writes, .. } => {
+            ExecutorResponse::Update { channel, sequence, origin, writes } => {
                 self.handle_update(context, sequence, (Some(origin), None), writes);
+                // The application has seen this transaction, so a replay must include it even if
+                // the acknowledgement is lost. Only a program has replies, and it cannot replay.
+                if let Origin::Slot { slot, number } = origin
+                    && self.options.replays
+                    && Some(slot) == self.slot.get_index()
+                    && number == self.outcomes.pipeline.get_slot_count() + 1
+                {
+                    let applied =
+                        ExecutorResponse::Applied { channel, number, sequence, run_length: 1 };
+                    self.handle_response(context, applied);
+                }
             }
             ExecutorResponse::Addition { sequence, id, writes, .. } => {
                 self.handle_update(context, sequence, (None, Some(id)), writes);

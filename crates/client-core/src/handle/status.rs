@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use leasehold_protocol::{Assignment, Continuation};
 
+use leasehold_protocol::Error::Unavailable;
+
 use super::channel::Channel;
 use super::lifecycle::get_continuation;
 use super::{Handle, Phase, Startup};
@@ -69,8 +71,13 @@ impl Handle {
         let cause = describe_cause(failure.or(context.ledger.nodes.get_last_failure()));
         let (number, timeout_ms) =
             (self.outcomes.delegation, self.options.get_open_timeout().as_millis() as u64);
-        Error::Timeout(format!(
+        let message = format!(
             "delegation {number} did not open on its executor within {timeout_ms} ms{cause}"
-        ))
+        );
+        match self.startup {
+            // It becomes `Incomplete`, which tells the SDK that this call has paid the fees.
+            Startup::Pending { is_creator: Some(true), .. } => Error::Refused(Unavailable(message)),
+            _ => Error::Timeout(message),
+        }
     }
 }

@@ -107,6 +107,19 @@ fn reports_no_state_for_a_rollback_whose_private_records_the_ledger_withholds() 
 }
 
 #[test]
+fn replays_an_own_update_whose_acknowledgement_was_lost() {
+    let (mut fixture, _) = open_handles(1, 2, true);
+    for number in 1..=2 {
+        let (sequence, origin) = (Sequence(number), Origin::Slot { slot: 0, number });
+        let update = ExecutorResponse::Update { channel: 0, sequence, origin, writes: &[] };
+        fixture.send_from_executor(update);
+    }
+    revert_and_resume(&mut fixture);
+    grant_opens(&mut fixture, Sequence(0));
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1", "applied 2..=2", "replayed 1..=2"]);
+}
+
+#[test]
 fn infers_an_exact_sequence_only_if_no_other_writer_can_have_it() {
     for (update_count, other_count) in (0..=2).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         let (mut fixture, _) = open_handles(1, 2, false);

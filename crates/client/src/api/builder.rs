@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use leasehold_protocol::Error as Refusal;
 use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
@@ -440,8 +441,13 @@ impl IntoFuture for HandleBuilder<NewDelegation> {
             let (client, name) = (self.client.clone(), self.subject.name.clone());
             let has_refunds = self.subject.terms.has_refunds();
             match self.open(target, credential).await {
-                Err(error @ Error::Timeout(_)) if has_refunds => {
-                    Err(super::unopened::abandon_unopened(&client, &name).await.unwrap_or(error))
+                // The creator's timeout. A repetition must not end a match that another handle plays.
+                Err(Error::Incomplete { cause: Refusal::Unavailable(message), .. }) => {
+                    let end = match has_refunds {
+                        true => super::unopened::abandon_unopened(&client, &name).await,
+                        false => None,
+                    };
+                    Err(end.unwrap_or(Error::Timeout(message)))
                 }
                 result => result,
             }

@@ -1,0 +1,69 @@
+// KEY-4: after a revert, an added record passes to the successor with its fees.
+// A match creates units up to its limit of records while a player joins, and deletes them after the checkpoint's
+// snapshot. The executor takes the join, and `addKeys` succeeds. After the executor's death, the successor decides the
+// join again from the full checkpoint, and declines it. The matches differ in the time of the deletion.
+// With --control, each match creates one unit less, so that its checkpoint has room for the join.
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/dev-cluster.mjs";
+
+const EXECUTOR = "executor-1";
+const MATCH_COUNT = 16;
+const UNIT_COUNT = isControl ? 1022 : 1023;
+/** The sequence of the transaction that creates the units. */
+const FULL_SEQUENCE = 2;
+
+async function joinFullMatch(client, name, deletionDelayMs) {
+  const [board, seat, wallet] = ["board", "seat", "wallet"].map((suffix) => `${name}/${suffix}`);
+  const [creation, deletion] = [new Transaction(), new Transaction()];
+  for (let index = 0; index < UNIT_COUNT; index++) {
+    creation.put(`${name}/unit/${index}`, "x");
+    deletion.delete(`${name}/unit/${index}`);
+  }
+  const game = await client.delegate(name, {
+    keys: [board],
+    prefixes: [`${name}/unit/`],
+    transaction: new Transaction().add(wallet, 100),
+    executor: EXECUTOR,
+    autoResume: true,
+    checkpointIntervalMs: 60_000,
+  });
+  // The commit of this transaction marks the start of a block.
+  const { committed } = await game.apply(new Transaction().put(board, "1"));
+  game.requestCheckpoint();
+  await committed;
+  await game.apply(creation);
+  game.requestCheckpoint();
+  const join = game.addKeys([seat], { fees: [{ source: wallet, target: seat, amount: 10 }] });
+  await sleep(deletionDelayMs);
+  game.apply(deletion);
+  const isJoined = await join.then(() => true).catch(() => false);
+  await sleep(1000);
+  const { committedSequence } = await client.getDelegation(name);
+  const isAffected = isJoined && committedSequence === FULL_SEQUENCE;
+  return isAffected ? { name, game, seat, wallet } : undefined;
+}
+
+await runCase(
+  "every confirmed join passed to the successor",
+  ["--executors", "2"],
+  async ({ cluster, client }) => {
+    const matches = [];
+    for (let round = 0; round < 8 && matches.length === 0; round++) {
+      const results = Array.from({ length: MATCH_COUNT }, (_, index) =>
+        joinFullMatch(client, `match/${round}/${index}`, 150 + 15 * index),
+      );
+      matches.push(...(await Promise.all(results)).filter(Boolean));
+    }
+    if (matches.length === 0) throw new Error("no deletion fell between the snapshot and the join");
+    cluster.signalNode(EXECUTOR, "SIGKILL");
+    const violations = [];
+    for (const { name, game, seat, wallet } of matches) {
+      await waitUntil(`the successor of ${name}`, () => game.number !== game.assignment.origin);
+      if ((await game.read()).keys.includes(seat)) continue;
+      await sleep(violations.length ? 0 : 1500);
+      const balance = (await client.read([wallet])).getInteger(wallet);
+      violations.push(`the successor lacks ${seat}, and the wallet has ${balance} of 100`);
+    }
+    console.log(`${violations.length} of ${matches.length} confirmed joins are gone`);
+    return violations.slice(0, 1);
+  },
+);
