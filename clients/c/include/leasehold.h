@@ -154,7 +154,8 @@ uint64_t leasehold_start_call(const struct LeaseholdClient *client,
 
 // As `leasehold_start_call`, but waits for the result and returns it, valid as long as an event of
 // `leasehold_poll_event`. After `timeout_ms` it cancels the call, and returns the error
-// `outcome_unknown`. A method that needs no I/O also completes with a timeout of 0.
+// `outcome_unknown`, with the `transaction_id` of a ledger transaction that is unanswered. A `write`
+// that cannot take effect is refused instead. A method that needs no I/O also completes with a timeout of 0.
 const struct LeaseholdEvent *leasehold_call(const struct LeaseholdClient *client,
                                             uint64_t target,
                                             const char *method,

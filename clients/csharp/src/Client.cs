@@ -1,3 +1,5 @@
+using System.Runtime.CompilerServices;
+
 namespace Leasehold;
 
 /// <summary>
@@ -36,11 +38,11 @@ public sealed class Client(ClientOptions options) : IDisposable
 
     /// <summary>Yields every block after the height, or from now on. Fails with <c>gap</c> rather than skip one.</summary>
     public IAsyncEnumerable<WatchBlock> WatchAsync(string prefix, ulong? afterHeight = null, CancellationToken cancellation = default) =>
-        driver.IterateStream("watch", new() { ["prefix"] = prefix, ["after_height"] = afterHeight }, block => new WatchBlock(block), cancellation);
+        IterateBlocks(new() { ["prefix"] = prefix }, GetStartHeightAsync(afterHeight, cancellation), cancellation);
 
     /// <summary>Watches the records and the state of a delegation and of its successors.</summary>
     public IAsyncEnumerable<WatchBlock> WatchAsync(ulong delegation, ulong? afterHeight = null, CancellationToken cancellation = default) =>
-        driver.IterateStream("watch", new() { ["delegation"] = delegation, ["after_height"] = afterHeight }, block => new WatchBlock(block), cancellation);
+        IterateBlocks(new() { ["delegation"] = delegation }, GetStartHeightAsync(afterHeight, cancellation), cancellation);
 
     /// <summary>Yields each name's one outcome after the cursor, or from the oldest that is retained.</summary>
     public IAsyncEnumerable<OutcomeEntry> FollowOutcomesAsync(ulong? afterCursor = null, ulong? owner = null, CancellationToken cancellation = default) =>
@@ -97,6 +99,17 @@ public sealed class Client(ClientOptions options) : IDisposable
 
     private Task<T> CallAsync<T>(string method, Fields? input, CancellationToken cancellation) =>
         driver.CallAsync<T>(Driver.ClientTarget, method, input, cancellation);
+
+    /// <summary>An iterator runs only from its first iteration, which would skip the blocks until then.</summary>
+    private Task<ulong> GetStartHeightAsync(ulong? afterHeight, CancellationToken cancellation) =>
+        afterHeight is { } height ? Task.FromResult(height) : GetHeightAsync(cancellation);
+
+    private async IAsyncEnumerable<WatchBlock> IterateBlocks(Fields filter, Task<ulong> startHeight, [EnumeratorCancellation] CancellationToken cancellation)
+    {
+        filter["after_height"] = await Delegation.WaitAsync(startHeight, cancellation).ConfigureAwait(false);
+        await foreach (var block in driver.IterateStream("watch", filter, fields => new WatchBlock(fields), cancellation).ConfigureAwait(false))
+            yield return block;
+    }
 
     private async Task<DelegationInfo> FindDelegationAsync(object nameOrNumber, CancellationToken cancellation) =>
         new(await CallAsync<Fields>("get_delegation", new() { ["delegation"] = nameOrNumber }, cancellation).ConfigureAwait(false));

@@ -172,7 +172,7 @@ public sealed class Delegation : IDisposable
     }
 
     /// <summary>netstandard2.1 has no <c>Task.WaitAsync</c>.</summary>
-    private static Task<T> WaitAsync<T>(Task<T> task, CancellationToken cancellation) => cancellation.CanBeCanceled
+    internal static Task<T> WaitAsync<T>(Task<T> task, CancellationToken cancellation) => cancellation.CanBeCanceled
         ? task.ContinueWith(completed => completed, cancellation, TaskContinuationOptions.None, TaskScheduler.Default).Unwrap()
         : task;
 }

@@ -6,9 +6,11 @@ namespace Leasehold;
 internal sealed class EventQueue
 {
     private const int MaxLength = 4096;
+    private const long MaxBytes = 64 << 20;
 
     private readonly ConcurrentQueue<HandleEvent> events = new();
     private readonly SemaphoreSlim unreadCount = new(0);
+    private long unreadBytes;
     private bool isDroppingUpdates;
     private volatile ClosedEvent? closed;
 
@@ -18,10 +20,11 @@ internal sealed class EventQueue
         if (handleEvent is UpdateEvent)
         {
             var wasDropping = isDroppingUpdates;
-            isDroppingUpdates = unreadCount.CurrentCount >= MaxLength;
+            isDroppingUpdates = unreadCount.CurrentCount >= MaxLength || Interlocked.Read(ref unreadBytes) > MaxBytes;
             if (isDroppingUpdates && wasDropping) return;
             if (isDroppingUpdates) handleEvent = new UpdatesDroppedEvent();
         }
+        if (handleEvent is UpdateEvent update) Interlocked.Add(ref unreadBytes, update.State.UnsharedBytes);
         events.Enqueue(handleEvent);
         unreadCount.Release();
     }
@@ -37,6 +40,7 @@ internal sealed class EventQueue
     private HandleEvent TakeEvent()
     {
         var handleEvent = events.TryDequeue(out var next) ? next : closed!;
+        if (handleEvent is UpdateEvent update) Interlocked.Add(ref unreadBytes, -update.State.UnsharedBytes);
         if (handleEvent is ClosedEvent last)
         {
             // Every later wait returns it again, instead of never completing.

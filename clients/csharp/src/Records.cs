@@ -6,6 +6,9 @@ namespace Leasehold;
 /// <summary>Values and versions by key. Both are null for an absent record. It never changes.</summary>
 public abstract class RecordTable
 {
+    /// <summary>Estimates the memory of a key's string and of its entry in the index, without its characters.</summary>
+    private const int KeyOverheadBytes = 64;
+
     private readonly Dictionary<string, int> indexes;
     private readonly string[] prefixes;
     private readonly byte[]?[] values;
@@ -30,10 +33,13 @@ public abstract class RecordTable
         {
             Keys = update.GetList<string>("keys");
             indexes = CreateIndexes(Keys);
+            UnsharedBytes = Keys.Sum(key => KeyOverheadBytes + sizeof(char) * key.Length);
             values = [.. Keys.Select(key => previous.indexes.TryGetValue(key, out var index) ? previous.values[index] : null)];
             versions = [.. Keys.Select(key => previous.indexes.TryGetValue(key, out var index) ? previous.versions[index] : null)];
         }
         var (changedKeys, changedValues) = (update.GetList<string>("changed_keys"), update.GetList<byte[]?>("values"));
+        UnsharedBytes += 2 * IntPtr.Size * values.Length + changedValues.Sum(value => value?.Length ?? 0);
+        UnsharedBytes += changedKeys.Sum(key => KeyOverheadBytes + sizeof(char) * key.Length);
         for (var position = 0; position < changedKeys.Length; position++)
         {
             if (!indexes.TryGetValue(changedKeys[position], out var index)) continue;
@@ -41,6 +47,9 @@ public abstract class RecordTable
             versions[index] = values[index] == null ? null : update.Get<string>("version");
         }
     }
+
+    /// <summary>The memory that the copy after an update does not share with its predecessor.</summary>
+    internal long UnsharedBytes { get; }
 
     /// <summary>Of the keys under a delegation's prefixes, it has only those of present records.</summary>
     public IReadOnlyList<string> Keys { get; }

@@ -5,6 +5,7 @@ import { CLIENT_TARGET, Driver } from "./core/driver.js";
 import { Delegation } from "./delegation.js";
 import { createInvalidError, RefusedError } from "./errors.js";
 import { Handle } from "./handle.js";
+import { checkOptions } from "./option-names.js";
 import type { ClientOptions, DelegateOptions, HandleOptions } from "./options.js";
 import { Records, type RecordsFields } from "./records.js";
 import { toBytes, Transaction } from "./transaction.js";
@@ -24,13 +25,6 @@ export interface WatchBlock {
   delegations: readonly DelegationInfo[];
 }
 
-function getDefaultSocketFactory(): (url: string) => WebSocket {
-  if ("WebSocket" in globalThis) return (url) => new WebSocket(url);
-  throw createInvalidError(
-    'this runtime has no WebSocket: pass createSocket, or use connect from "@leasehold/client/node"',
-  );
-}
-
 export class Client {
   readonly #driver: Driver;
   readonly #timeoutMs: number;
@@ -39,17 +33,16 @@ export class Client {
     if (!persisted) this.close();
   };
 
-  constructor({
-    chainId,
-    ledgerUrls,
-    key,
-    token,
-    timeoutMs = 30_000,
-    createSocket = getDefaultSocketFactory(),
-  }: ClientOptions) {
+  constructor(options: ClientOptions) {
+    const { chainId, ledgerUrls, key, token, timeoutMs = 30_000, createSocket } = options;
+    if (!createSocket && !("WebSocket" in globalThis)) {
+      throw createInvalidError(
+        'this runtime has no WebSocket: pass createSocket, or use connect from "@leasehold/client/node"',
+      );
+    }
     this.#driver = new Driver(
       { ledgerUrls, createSocket },
-      // TypeScript checks the names of options, and one object may serve several methods.
+      // `checkOptions` checks the names of options, and one object may serve several methods.
       { chainId, key, token, timeoutMs, ignoresUnknownArguments: true },
     );
     this.#timeoutMs = timeoutMs;
@@ -58,7 +51,7 @@ export class Client {
 
   /** Reads `keys` at one height. The read is linearizable unless `minHeight` is set. */
   async read(keys: readonly string[], options: { minHeight?: number } = {}): Promise<Records> {
-    return new Records(await this.#call<RecordsFields>("read", { ...options, keys }));
+    return new Records(await this.#call<RecordsFields>("read", { ...checkOptions(options), keys }));
   }
 
   /** Yields the records with `prefix` in key order. Each page is read at its own height. */
@@ -114,14 +107,21 @@ export class Client {
   }
 
   /** Yields every block after `afterHeight`, or from now on. Throws `gap` rather than skip one. */
-  async *watch(
+  watch(
     filter: { prefix: string } | { delegation: number },
     afterHeight?: number,
   ): AsyncGenerator<WatchBlock> {
+    // A generator runs only from its first iteration, which would skip the blocks until then.
+    const startHeight = Promise.resolve(afterHeight ?? this.getHeight());
+    startHeight.catch(() => undefined);
+    return this.#iterateBlocks(filter, startHeight);
+  }
+
+  async *#iterateBlocks(filter: object, startHeight: Promise<number>): AsyncGenerator<WatchBlock> {
     type Block = Omit<WatchBlock, "records"> & { records: RecordsFields };
     for await (const block of this.#driver.iterateStream<Block>("watch", {
       ...filter,
-      afterHeight,
+      afterHeight: await startHeight,
     }))
       yield { ...block, records: new Records(block.records) };
   }
@@ -192,7 +192,7 @@ export class Client {
     delegation: number,
     change: Pick<DelegateOptions, "program" | "fuel"> = {},
   ): Promise<Assignment> {
-    return this.#call("resume", { delegation, ...change });
+    return this.#call("resume", { delegation, ...checkOptions(change) });
   }
 
   /** Refuses every new name of this key's principal with `prefix`, for good, which frees quota. */
@@ -226,7 +226,7 @@ export class Client {
 
   async #openHandle(method: string, options: HandleOptions, target: object): Promise<Delegation> {
     const input = {
-      ...options,
+      ...checkOptions(options),
       ...target,
       bufferBytes:
         options.bufferBytes && Math.min(Math.ceil(options.bufferBytes), MAX_BUFFER_BYTES),

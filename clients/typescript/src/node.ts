@@ -3,9 +3,9 @@
 import { open, readFile } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
 import { parse } from "smol-toml";
-import NodeWebSocket from "ws";
 import { Client } from "./client.js";
 import { createInvalidError } from "./errors.js";
+import { createNodeSocket } from "./node-sockets.js";
 import type { ClientOptions } from "./options.js";
 
 const PROFILE_VERSION = 1;
@@ -41,12 +41,12 @@ export async function loadProfile(path: string): Promise<ClientOptions> {
   }
   const readSibling = async (file: unknown, read = readText): Promise<string | undefined> =>
     typeof file === "string" ? read(resolve(dirname(path), file)) : undefined;
-  const socketOptions = { ca: await readSibling(ca), perMessageDeflate: false };
+  const authority = await readSibling(ca);
   return {
     chainId,
     ledgerUrls: http.filter((url) => typeof url === "string"),
     key: await readSibling(key, readPrivateText),
-    createSocket: (url) => new NodeWebSocket(url, socketOptions) as unknown as WebSocket,
+    createSocket: (url) => createNodeSocket(url, authority),
   };
 }
 

@@ -15,3 +15,8 @@ export function decodeText(encoding: Uint8Array): string {
 export function isValidUnicode(text: string): boolean {
   return !/\p{Surrogate}/u.test(text);
 }
+
+/** Unlike `instanceof`, it accepts an array of another realm, such as a `Buffer` under jsdom. */
+export function isBytes(value: unknown): value is Uint8Array {
+  return Object.prototype.toString.call(value) === "[object Uint8Array]";
+}

@@ -2,7 +2,7 @@
 
 import { createInvalidError } from "./errors.js";
 import type { Records, State } from "./records.js";
-import { encodeText, isValidUnicode } from "./text.js";
+import { encodeText, isBytes, isValidUnicode } from "./text.js";
 
 /** Text is stored as UTF-8. */
 export type Value = Uint8Array | string;
@@ -48,7 +48,7 @@ function writeUint32(bytes: Uint8Array, offset: number, value: number): void {
 
 export function toBytes(value: Value): Uint8Array {
   if (typeof value === "string") return encodeText(value);
-  if (value instanceof Uint8Array) return value;
+  if (isBytes(value)) return value;
   throw createInvalidError("a value must be a string or a Uint8Array");
 }
 

@@ -8,9 +8,10 @@ import { basename, dirname, join } from "node:path";
 import { after, describe, test } from "node:test";
 import { rootCertificates } from "node:tls";
 import { promisify } from "node:util";
+import { runInNewContext } from "node:vm";
 import { parse } from "smol-toml";
 import WebSocket from "ws";
-import { Client } from "../dist/index.js";
+import { Client, Transaction } from "../dist/index.js";
 import { connect } from "../dist/node.js";
 import { startFixture } from "./fixture.js";
 
@@ -22,6 +23,19 @@ describe("a client", { concurrency: true, timeout: 120_000 }, () => {
     const createSocket = (url) => new WebSocket(url, { ca: rootCertificates[0] });
     const distrustful = await createClient({ createSocket, timeoutMs: 5000 });
     await assert.rejects(distrustful.read(["a"]), /certificate/);
+  });
+
+  test("refuses an option that no method has", async () => {
+    await assert.rejects(client.attach("match", { readOnly: true }), /"readOnly" is unknown/);
+    await assert.rejects(client.read(["a"], { minheight: 1 }), /"minheight" is unknown/);
+  });
+
+  test("watches from its call on, not from the first iteration", async () => {
+    const blocks = client.watch({ prefix: "watched" });
+    await client.write(new Transaction().put("watched", runInNewContext("Uint8Array.of(1)")));
+    const height = await client.getHeight();
+    assert.ok((await blocks.next()).value.height <= height);
+    await blocks.return();
   });
 
   test("names an argument that is out of range", async () => {

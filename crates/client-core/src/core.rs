@@ -203,6 +203,11 @@ impl Core {
         })
     }
 
+    /// Ends submission `request` as its timeout would. Ignores any other request.
+    pub fn expire_submission(&mut self, now: Time, request: RequestId) {
+        self.use_ledger(now, |ledger, environment| ledger.expire_submission(environment, request));
+    }
+
     pub fn start_watch(
         &mut self,
         now: Time,

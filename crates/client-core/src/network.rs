@@ -18,8 +18,10 @@ const MAX_HELLO_BYTES: usize = 1024;
 const MIN_DOWNLOAD_BYTES: u32 = 1024;
 /// A download counts once it has lasted this long, so that those of a fast link never do.
 const MIN_DOWNLOAD_TIME: Duration = Duration::from_millis(40);
-/// A download without new bytes for this long makes no progress.
-const MAX_DOWNLOAD_GAP: Duration = Duration::from_millis(500);
+/// A transfer makes no progress after a gap of twice its duration so far, within these bounds. The
+/// upper one is the time of a TLS record at 4 KiB/s, and a margin.
+const MIN_TRANSFER_GAP: Duration = Duration::from_millis(500);
+const MAX_TRANSFER_GAP: Duration = Duration::from_secs(5);
 
 slotmap::new_key_type! {
     /// Identifies one byte stream. It is never reused.
@@ -49,11 +51,25 @@ pub(crate) enum Frame<'a> {
     Messages(&'a [u8]),
 }
 
-/// A period in which every input ended inside a large frame.
 #[derive(Clone, Copy)]
-struct Download {
+struct Transfer {
     start_time: Time,
-    input_time: Time,
+    progress_time: Time,
+}
+
+impl Transfer {
+    fn record_progress(previous: Option<Self>, now: Time) -> Self {
+        Self { start_time: previous.map_or(now, |it| it.start_time), progress_time: now }
+    }
+
+    fn get_duration(self) -> Duration {
+        self.progress_time - self.start_time
+    }
+
+    fn is_progressing(self, now: Time) -> bool {
+        now - self.progress_time
+            < (2 * self.get_duration()).clamp(MIN_TRANSFER_GAP, MAX_TRANSFER_GAP)
+    }
 }
 
 struct Connection {
@@ -65,7 +81,10 @@ struct Connection {
     open_frame: Option<usize>,
     /// An incomplete frame.
     input: Vec<u8>,
-    download: Option<Download>,
+    /// A period in which every input ended inside a large frame.
+    download: Option<Transfer>,
+    /// A period in which a ledger node reported the arrival of incomplete frames.
+    upload: Option<Transfer>,
 }
 
 pub(crate) struct Network {
@@ -95,6 +114,7 @@ impl Network {
             open_frame: None,
             input: Vec::new(),
             download: None,
+            upload: None,
         });
         self.actions.extend([Action::Connect(id, peer), Action::Transmit(id)]);
         id
@@ -117,11 +137,26 @@ impl Network {
     /// Returns whether large frames are arriving slowly but steadily. Responses wait behind them,
     /// so that time counts toward no timeout.
     pub fn is_downloading(&self, id: ConnectionId, now: Time) -> bool {
-        self.connections.get(id).and_then(|connection| connection.download).is_some_and(
-            |Download { start_time, input_time }| {
-                input_time - start_time >= MIN_DOWNLOAD_TIME && now - input_time < MAX_DOWNLOAD_GAP
-            },
-        )
+        let download = self.connections.get(id).and_then(|connection| connection.download);
+        download.is_some_and(|it| it.get_duration() >= MIN_DOWNLOAD_TIME && it.is_progressing(now))
+    }
+
+    /// Returns how much of an incomplete frame has arrived.
+    pub fn count_input_bytes(&self, id: ConnectionId) -> usize {
+        self.connections.get(id).map_or(0, |connection| connection.input.len())
+    }
+
+    /// Returns whether large frames are reaching the peer slowly but steadily.
+    pub fn is_uploading(&self, id: ConnectionId, now: Time) -> bool {
+        let upload = self.connections.get(id).and_then(|connection| connection.upload);
+        upload.is_some_and(|upload| upload.is_progressing(now))
+    }
+
+    pub fn record_upload(&mut self, id: ConnectionId, now: Time) {
+        if let Some(Connection { upload, .. }) = self.connections.get_mut(id) {
+            let previous = upload.filter(|it| now - it.progress_time < MAX_TRANSFER_GAP);
+            *upload = Some(Transfer::record_progress(previous, now));
+        }
     }
 
     #[inline]
@@ -182,9 +217,8 @@ impl Network {
     pub fn restore_input(&mut self, id: ConnectionId, mut input: Vec<u8>, now: Time) -> bool {
         let Some(connection) = self.connections.get_mut(id) else { return false };
         let frame_bytes = input.first_chunk().map_or(0, |header| u32::from_le_bytes(*header));
-        let start_time = connection.download.map_or(now, |download| download.start_time);
-        connection.download =
-            (frame_bytes >= MIN_DOWNLOAD_BYTES).then_some(Download { start_time, input_time: now });
+        let download = Transfer::record_progress(connection.download, now);
+        connection.download = (frame_bytes >= MIN_DOWNLOAD_BYTES).then_some(download);
         if input.is_empty() {
             clear_buffer(&mut input);
         }

@@ -175,6 +175,16 @@ impl Session {
         }
     }
 
+    /// Cancels call `id`. If it was waiting for a ledger transaction, returns that one's error.
+    pub fn expire_call(&mut self, id: u64) -> Option<Error> {
+        // A module cannot wait, so none of its calls times out.
+        if self.has_failed() || cfg!(target_family = "wasm") {
+            self.release(id);
+            return None;
+        }
+        self.client.clone().expire_dropped_submission(|| self.release(id))
+    }
+
     /// If cancelled call `id` has taken an item from a stream, each later call of that stream gets
     /// the item of the call before it, so that none is skipped or reordered.
     fn requeue_item(&mut self, id: u64) {

@@ -21,7 +21,7 @@ use crate::NodeHandle;
 use crate::operations::{OperationRequest, run_operation};
 use crate::runtimes::{move_task, spawn_movable};
 use crate::session_driver::SessionDriver;
-use crate::transport::{Closed, Transport};
+use crate::transport::{Closed, Transport, WRITE_TIMEOUT};
 
 const TURN_DURATION: Duration = Duration::from_millis(1);
 const TURN_OUTPUT_BYTES: usize = 64 * 1024;
@@ -32,8 +32,9 @@ const EXPENSIVE_TURN_DURATION: Duration = Duration::from_millis(10);
 const MAX_INCOMPLETE_FRAME_BYTES: usize = 128 * 1024 * 1024;
 /// Holds several answers of the maximum size.
 const MAX_UNSENT_BYTES: usize = 512 * 1024 * 1024;
-/// A client has `FRAME_TIMEOUT` to read a payload, and more time at this rate for a large one.
-const MIN_CLIENT_BYTES_PER_S: f64 = 1e6;
+/// While a payload is arriving, its client is told so at most this often. Its probes wait behind
+/// the payload, so it could not otherwise tell a slow link from a dead node.
+const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What all connections other than those of executors share.
 pub(crate) struct AnonymousLimits {
@@ -65,7 +66,8 @@ pub(crate) async fn accept_clients(node: NodeHandle, mut listener: Listener) {
     }
 }
 
-async fn serve_stream(node: NodeHandle, stream: Stream) {
+async fn serve_stream(node: NodeHandle, mut stream: Stream) {
+    stream.set_write_timeout(WRITE_TIMEOUT);
     let mut reader = FrameReader::new(stream, MAX_REQUEST_FRAME_BYTES);
     reader.set_frame_timeout(Some(FRAME_TIMEOUT));
     reader.set_budget(Some(node.0.limits.incomplete_frames.clone()));
@@ -86,6 +88,8 @@ pub(crate) struct Connection<T> {
     /// The requests of the last payload that have not been handled.
     input: Bytes,
     output: Vec<u8>,
+    /// When the incomplete payload began to arrive, or was last reported.
+    upload_time: Option<Time>,
     /// The last turn handled all requests and encoded all responses.
     is_idle: bool,
     is_expensive: bool,
@@ -107,6 +111,7 @@ impl<T: Transport> Connection<T> {
             session: SessionDriver::new(node, hello.nonce),
             input: Bytes::new(),
             output: Vec::new(),
+            upload_time: None,
             is_idle: true,
             is_expensive: false,
             is_watcher: false,
@@ -115,7 +120,11 @@ impl<T: Transport> Connection<T> {
         };
         let handshake = async {
             connection.transport.write_payload(hello.encode().into()).await?;
-            let payload = connection.transport.read_payload().await?;
+            let payload = loop {
+                if let Some(payload) = connection.transport.read_payload().await? {
+                    break payload;
+                }
+            };
             Hello::decode(&payload, hello.chain_id).map_err(|error| Closed(Some(error)))
         };
         let closed = match timeout(HANDSHAKE_TIMEOUT, handshake).await {
@@ -140,7 +149,7 @@ impl<T: Transport> Connection<T> {
         if self.is_idle {
             tokio::select! {
                 biased;
-                payload = self.transport.read_payload() => self.input = payload?,
+                payload = self.transport.read_payload() => self.accept_input(payload?),
                 () = self.session.wait_for_input() => {}
             }
         } else {
@@ -168,6 +177,18 @@ impl<T: Transport> Connection<T> {
         Ok(())
     }
 
+    fn accept_input(&mut self, payload: Option<Bytes>) {
+        if let Some(payload) = payload {
+            (self.input, self.upload_time) = (payload, None);
+        } else if !self.session.is_executor() {
+            let now = read_clock();
+            if now - *self.upload_time.get_or_insert(now) >= UPLOAD_REPORT_INTERVAL {
+                self.upload_time = Some(now);
+                append_value(&mut self.output, &LedgerResponse::Received { id: 0 });
+            }
+        }
+    }
+
     /// Returns whether the connection has no work left.
     fn fill_output(&mut self, start_time: Time) -> Result<bool, Closed> {
         let (mut is_exchanged, was_watcher) = (false, self.is_watcher);
@@ -189,7 +210,7 @@ impl<T: Transport> Connection<T> {
                 self.handle_next_request()?;
                 is_exchanged = false;
             } else if let Some(payload) = self.transport.read_payload().now_or_never() {
-                self.input = payload?;
+                self.accept_input(payload?);
                 // A request must not be served from a view that is older than the request.
                 self.session.release_view();
             } else if mem::replace(&mut is_exchanged, true) {
@@ -235,12 +256,11 @@ impl<T: Transport> Connection<T> {
                 retry_after_ms: BLOCK_TIME.as_millis() as u32,
             })));
         };
-        let transfer = Duration::from_secs_f64(payload.len() as f64 / MIN_CLIENT_BYTES_PER_S);
-        let write = timeout(FRAME_TIMEOUT + transfer, self.transport.write_payload(payload));
-        write.await.unwrap_or_else(|_| {
-            // No reason can follow an incomplete frame.
-            node.0.metrics.slow_clients.inc();
-            Err(Closed(None))
+        let start_time = read_clock();
+        self.transport.write_payload(payload).await.inspect_err(|_| {
+            if read_clock() - start_time >= WRITE_TIMEOUT {
+                node.0.metrics.slow_clients.inc();
+            }
         })
     }
 

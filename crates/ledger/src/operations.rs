@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_ledger_state::State;
-use leasehold_net::FRAME_TIMEOUT;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation, RequestId, encode_value};
 use leasehold_protocol::{
@@ -127,6 +126,5 @@ async fn send_response(
     transport: &mut impl Transport,
     response: &LedgerResponse,
 ) -> Result<(), Closed> {
-    let write = transport.write_payload(encode_value(response).into());
-    timeout(FRAME_TIMEOUT, write).await.unwrap_or(Err(Closed(None)))
+    transport.write_payload(encode_value(response).into()).await
 }

@@ -1,23 +1,33 @@
 //! What carries the binary protocol's payloads: frames on TCP here, and WebSocket in `http`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use leasehold_net::{FrameReader, Stream, find_protocol_error, write_frame};
 use leasehold_protocol::Error;
+
+/// A client that accepts no byte for this long is disconnected, which frees its responses.
+pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The connection cannot continue. The error, if any, is the client's error and is sent to it.
 pub(crate) struct Closed(pub Option<Error>);
 
 pub(crate) trait Transport: Send {
-    /// Cancel-safe.
-    fn read_payload(&mut self) -> impl Future<Output = Result<Bytes, Closed>> + Send;
+    /// Returns `None` if bytes have arrived that do not complete a payload. Cancel-safe.
+    fn read_payload(&mut self) -> impl Future<Output = Result<Option<Bytes>, Closed>> + Send;
+    /// Fails once the client has accepted no byte for `WRITE_TIMEOUT`.
     fn write_payload(&mut self, payload: Bytes) -> impl Future<Output = Result<(), Closed>> + Send;
 }
 
 impl Transport for FrameReader<Stream> {
-    async fn read_payload(&mut self) -> Result<Bytes, Closed> {
-        match self.read_frame().await {
-            Ok(payload) => payload.ok_or(Closed(None)),
-            Err(error) => Err(Closed(find_protocol_error(&error).cloned())),
+    async fn read_payload(&mut self) -> Result<Option<Bytes>, Closed> {
+        let to_closed = |error| Closed(find_protocol_error(&error).cloned());
+        if let Some(payload) = self.take_buffered_frame().map_err(to_closed)? {
+            return Ok(Some(payload));
+        }
+        match self.receive_bytes().await.map_err(to_closed)? {
+            true => self.take_buffered_frame().map_err(to_closed),
+            false => Err(Closed(None)),
         }
     }
 

@@ -81,8 +81,8 @@ impl Connector {
         targets: Vec<SocketAddr>,
         identity: Option<NodeIdentity>,
     ) -> io::Result<Stream> {
-        let socket = SignalFreeSocket(connect_to_any(targets, None).await?);
-        configure_socket(&socket.0)?;
+        let socket = SignalFreeSocket::new(connect_to_any(targets, None).await?);
+        configure_socket(&socket.stream)?;
         let Some(tls) = &self.tls else { return Ok(Stream::new(Either::Left(socket), None)) };
         let host = parse_server_name(address)?;
         let server_name = identity.map_or_else(|| host.clone(), NodeIdentity::to_server_name);

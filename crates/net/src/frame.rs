@@ -111,29 +111,34 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             if let Some(payload) = self.take_buffered_frame()? {
                 return Ok(Some(payload));
             }
-            let byte_count = match self.frame_timeout.filter(|_| !self.buffer.is_empty()) {
-                None => self.fill_buffer().await?,
-                Some(timeout) => {
-                    let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
-                    tokio::time::timeout_at(deadline, self.fill_buffer()).await.map_err(
-                        |_| {
-                            let message = format!("a frame was not complete after {timeout:?}");
-                            io::Error::new(io::ErrorKind::TimedOut, Error::Malformed(message))
-                        },
-                    )??
-                }
-            };
-            if let (Some(deadline), Some(timeout)) = (&mut self.deadline, self.frame_timeout) {
-                *deadline =
-                    (*deadline + compute_frame_extension(byte_count)).min(Instant::now() + timeout);
-            }
-            if byte_count == 0 && self.buffer.is_empty() {
+            if !self.receive_bytes().await? {
                 return Ok(None);
-            } else if byte_count == 0 {
-                let error = Error::Malformed("the connection ended inside a frame".to_owned());
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, error));
             }
         }
+    }
+
+    /// Reads once, while [`take_buffered_frame`](Self::take_buffered_frame) has no frame. Returns
+    /// false if the peer closed the connection between frames. Cancel-safe.
+    pub async fn receive_bytes(&mut self) -> io::Result<bool> {
+        let byte_count = match self.frame_timeout.filter(|_| !self.buffer.is_empty()) {
+            None => self.fill_buffer().await?,
+            Some(timeout) => {
+                let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + timeout);
+                tokio::time::timeout_at(deadline, self.fill_buffer()).await.map_err(|_| {
+                    let message = format!("a frame was not complete after {timeout:?}");
+                    io::Error::new(io::ErrorKind::TimedOut, Error::Malformed(message))
+                })??
+            }
+        };
+        if let (Some(deadline), Some(timeout)) = (&mut self.deadline, self.frame_timeout) {
+            *deadline =
+                (*deadline + compute_frame_extension(byte_count)).min(Instant::now() + timeout);
+        }
+        if byte_count == 0 && !self.buffer.is_empty() {
+            let error = Error::Malformed("the connection ended inside a frame".to_owned());
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, error));
+        }
+        Ok(byte_count > 0)
     }
 
     /// Returns the next payload if it has been received already.

@@ -110,7 +110,7 @@ impl Listener {
         configure_socket(&socket).ok()?;
         let Some(acceptor) = self.acceptor.clone() else {
             return Some((
-                Stream::new(Either::Left(SignalFreeSocket(socket)), Some(permit)),
+                Stream::new(Either::Left(SignalFreeSocket::new(socket)), Some(permit)),
                 address,
             ));
         };
@@ -131,7 +131,7 @@ async fn accept_tls(
     permit: ConnectionPermit,
 ) -> io::Result<Stream> {
     let stream = tokio::select! {
-        result = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(SignalFreeSocket(socket))) => result??,
+        result = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(SignalFreeSocket::new(socket))) => result??,
         () = permit.wait_for_eviction() => return Err(report_eviction()),
     };
     Ok(Stream::new(Either::Right(Box::new(stream.into())), Some(permit)))

@@ -2,14 +2,85 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep};
+
+/// How often a blocked write is attempted within its timeout.
+const ATTEMPT_COUNT: u32 = 10;
 
 /// tokio's plain writes suppress the signal, but its vectored ones, which TLS uses, call `writev`.
 #[derive(Debug)]
-pub(crate) struct SignalFreeSocket(pub TcpStream);
+pub(crate) struct SignalFreeSocket {
+    pub stream: TcpStream,
+    /// A write fails once the peer has accepted no byte for this long.
+    pub write_timeout: Option<Duration>,
+    /// The time at which the write blocked, and the timer of its next attempt.
+    stall: Option<(Instant, Pin<Box<Sleep>>)>,
+}
+
+impl SignalFreeSocket {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream, write_timeout: None, stall: None }
+    }
+
+    /// Apple's systems suppress the signal for the whole socket, and Windows has none.
+    fn send_buffers(&self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        /// The kernel refuses more.
+        const MAX_BUFFER_COUNT: usize = 1024;
+        #[cfg(all(unix, not(target_vendor = "apple")))]
+        let flags = libc::MSG_NOSIGNAL;
+        #[cfg(not(all(unix, not(target_vendor = "apple"))))]
+        let flags = 0;
+        let buffers = &buffers[..buffers.len().min(MAX_BUFFER_COUNT)];
+        socket2::SockRef::from(&self.stream).send_vectored_with_flags(buffers, flags)
+    }
+
+    fn poll_send(
+        &self,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.stream.poll_write_ready(context))?;
+            match self.stream.try_io(Interest::WRITABLE, || self.send_buffers(buffers)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    /// Linux reports a socket as writable only once a third of its buffer is free, which takes a
+    /// slow reader minutes. A send succeeds with any free space, and so shows the reader's progress.
+    fn check_write_timeout(
+        &mut self,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+        mut result: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let Some(timeout) = self.write_timeout else { return result };
+        while result.is_pending() {
+            match self.send_buffers(buffers) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    let (start_time, timer) = (self.stall).get_or_insert_with(|| {
+                        (Instant::now(), Box::pin(sleep(timeout / ATTEMPT_COUNT)))
+                    });
+                    if start_time.elapsed() >= timeout {
+                        return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+                    }
+                    ready!(timer.as_mut().poll(context));
+                    timer.set(sleep(timeout / ATTEMPT_COUNT));
+                }
+                sent => result = Poll::Ready(sent),
+            }
+        }
+        self.stall = None;
+        result
+    }
+}
 
 impl AsyncRead for SignalFreeSocket {
     fn poll_read(
@@ -17,7 +88,7 @@ impl AsyncRead for SignalFreeSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
 
@@ -27,30 +98,17 @@ impl AsyncWrite for SignalFreeSocket {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, buffer)
+        let result = Pin::new(&mut self.stream).poll_write(context, buffer);
+        self.check_write_timeout(context, &[IoSlice::new(buffer)], result)
     }
 
-    /// Apple's systems suppress the signal for the whole socket, and Windows has none.
     fn poll_write_vectored(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        /// The kernel refuses more.
-        const MAX_BUFFER_COUNT: usize = 1024;
-        #[cfg(all(unix, not(target_vendor = "apple")))]
-        let flags = libc::MSG_NOSIGNAL;
-        #[cfg(not(all(unix, not(target_vendor = "apple"))))]
-        let flags = 0;
-        let buffers = &buffers[..buffers.len().min(MAX_BUFFER_COUNT)];
-        let send = || socket2::SockRef::from(&self.0).send_vectored_with_flags(buffers, flags);
-        loop {
-            std::task::ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_io(tokio::io::Interest::WRITABLE, send) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
-        }
+        let result = self.poll_send(context, buffers);
+        self.check_write_timeout(context, buffers, result)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -58,10 +116,41 @@ impl AsyncWrite for SignalFreeSocket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(10);
+
+    #[tokio::test(start_paused = true)]
+    async fn times_out_a_write_only_after_the_peer_stops_reading() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        socket2::SockRef::from(&listener).set_recv_buffer_size(4 * 1024).unwrap();
+        let stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket2::SockRef::from(&stream).set_send_buffer_size(4 << 20).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        let mut socket = SignalFreeSocket::new(TcpStream::from_std(stream).unwrap());
+        socket.write_timeout = Some(TIMEOUT);
+        let (mut peer, _) = listener.accept().unwrap();
+        let writer = tokio::spawn(async move { socket.write_all(&vec![0; 64 << 20]).await });
+        // The socket does not become writable within the timeout at this rate.
+        for _ in 0..40 {
+            sleep(TIMEOUT / 8).await;
+            assert!(!writer.is_finished());
+            peer.read_exact(&mut [0; 12 * 1024]).unwrap();
+        }
+        assert_eq!(writer.await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }

@@ -35,11 +35,20 @@ impl Stream {
 
     /// Makes closing the stream reset it, so that neither end keeps sending what is buffered.
     pub fn reset_on_close(&self) -> io::Result<()> {
-        let SignalFreeSocket(socket) = match &self.transport {
+        let socket = match &self.transport {
             Either::Left(socket) => socket,
             Either::Right(stream) => stream.get_ref().0,
         };
-        SockRef::from(socket).set_linger(Some(Duration::ZERO))
+        SockRef::from(&socket.stream).set_linger(Some(Duration::ZERO))
+    }
+
+    /// Makes a write fail with `TimedOut` once the peer has accepted no byte for `timeout`.
+    pub fn set_write_timeout(&mut self, timeout: Duration) {
+        let socket = match &mut self.transport {
+            Either::Left(socket) => socket,
+            Either::Right(stream) => stream.get_mut().0,
+        };
+        socket.write_timeout = Some(timeout);
     }
 
     /// Returns `None` without TLS, and for an anonymous client.

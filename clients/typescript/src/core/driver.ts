@@ -12,7 +12,7 @@ import {
   type CoreExports,
   type Pointer,
 } from "./module.js";
-import { Socket } from "./sockets.js";
+import { Socket, type SocketFactory } from "./sockets.js";
 import { createValue, readTerminatedText, readValue, viewContents } from "./values.js";
 
 /** `LeaseholdEventKind`. */
@@ -63,7 +63,7 @@ export interface HandleListener {
 
 export interface DriverOptions {
   ledgerUrls: readonly string[];
-  createSocket: (url: string) => WebSocket;
+  createSocket?: SocketFactory;
 }
 
 /** The target of the calls that address no handle or stream. */
@@ -365,7 +365,7 @@ export class Driver {
       });
     };
     try {
-      const socket = new Socket(createSocket(url), url, {
+      const socket = new Socket(url, createSocket, {
         handleOpen: () => {
           this.#runCore(() => {
             this.#transmitOutput(id);

@@ -1,5 +1,7 @@
 /** The WebSockets that the core asks for. */
 
+import { probeServer, recordAttempt } from "./reachability.js";
+
 const FRAME_HEADER_BYTES = 4;
 /** A peer that does not answer the close frame must not keep the process alive. */
 const CLOSE_TIMEOUT_MS = 500;
@@ -11,15 +13,35 @@ export interface SocketListener {
   handleDisconnect(reason: string): void;
 }
 
+export type SocketFactory = (url: string) => WebSocket;
+
 export class Socket {
   isOpen = false;
-  readonly #socket: WebSocket & { terminate?: () => void };
+  #socket?: WebSocket & { terminate?: () => void };
+  /** Present for the runtime's own WebSocket, which may be a browser's. */
+  readonly #probe?: AbortController;
+  readonly #url: string;
 
-  constructor(socket: WebSocket, url: string, listener: SocketListener) {
+  constructor(url: string, createSocket: SocketFactory | undefined, listener: SocketListener) {
+    this.#url = url;
+    const signal = createSocket ? undefined : (this.#probe = new AbortController()).signal;
+    const openSocket = (): void => {
+      if (!signal?.aborted) this.#attachSocket(createSocket?.(url) ?? new WebSocket(url), listener);
+    };
+    const probe = signal && probeServer(url, signal);
+    if (!probe) openSocket();
+    probe?.then(openSocket).catch(() => {
+      if (!signal?.aborted) listener.handleDisconnect(`${url}: the connection failed`);
+    });
+  }
+
+  #attachSocket(socket: WebSocket, listener: SocketListener): void {
+    const url = this.#url;
     this.#socket = socket;
     socket.binaryType = "arraybuffer";
     socket.onopen = () => {
       this.isOpen = true;
+      recordAttempt(url, true);
       listener.handleOpen();
     };
     socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
@@ -40,13 +62,16 @@ export class Socket {
     for (let offset = 0; offset < frames.length;) {
       const start = offset + FRAME_HEADER_BYTES;
       offset = start + view.getUint32(offset, true);
-      this.#socket.send(frames.subarray(start, offset));
+      this.#socket?.send(frames.subarray(start, offset));
     }
   }
 
   /** The listener is not called again. */
   close(): void {
     const socket = this.#socket;
+    this.#probe?.abort();
+    if (!socket) return;
+    if (this.#probe && !this.isOpen) recordAttempt(this.#url, false);
     socket.onopen = socket.onmessage = socket.onclose = null;
     // Node throws an error event that has no listener.
     socket.onerror = () => undefined;

@@ -4,7 +4,7 @@
  */
 
 import { createInvalidError } from "../errors.js";
-import { decodeText, encodeText, isValidUnicode } from "../text.js";
+import { decodeText, encodeText, isBytes, isValidUnicode } from "../text.js";
 import {
   copyToBuffer,
   getCore,
@@ -92,8 +92,7 @@ export function createValue(value: unknown, name = "the argument"): Pointer {
     const encoding = encodeText(value);
     return core.leasehold_create_text(copyToBuffer(encoding), encoding.length);
   }
-  if (value instanceof Uint8Array)
-    return core.leasehold_create_bytes(copyToBuffer(value), value.length);
+  if (isBytes(value)) return core.leasehold_create_bytes(copyToBuffer(value), value.length);
   if (typeof value !== "object" || value === null) return 0;
   const isList = Array.isArray(value);
   const container = isList ? core.leasehold_create_list() : core.leasehold_create_map();

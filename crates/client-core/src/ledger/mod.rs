@@ -1,6 +1,7 @@
 //! Requests to the ledger. [`Ledger`] routes responses and failures to the mechanism that they
 //! concern: [`Nodes`], [`Queries`], [`Submissions`] or [`Watches`].
 
+mod deadline;
 mod nodes;
 mod queries;
 mod route;
@@ -10,6 +11,7 @@ mod watches;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deadline::Deadline;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{
     Answer, Body, Effect, Error, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
@@ -26,8 +28,6 @@ use crate::backoff::Schedule;
 use crate::environment::{Environment, PROBE_ID};
 use crate::{ConnectionId, Credential, NodeChoice, ReadOptions, RequestOptions, Result, SortedMap};
 
-/// A connection that leaves a probe unanswered for this long is replaced.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The connections stay open this long after an application's request or a transaction.
 const APPLICATION_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// They stay open this long after a handle's lookup, so a player holds none while it plays.
@@ -158,6 +158,11 @@ impl Ledger {
         id
     }
 
+    pub fn expire_submission(&mut self, environment: &mut Environment, request: RequestId) {
+        self.submissions.expire_submission(request);
+        self.submissions.check_timeouts(environment, &mut self.nodes);
+    }
+
     pub fn start_watch(
         &mut self,
         environment: &mut Environment,
@@ -247,6 +252,7 @@ impl Ledger {
                 self.drop_connection(environment, source, &error.to_string());
             }
             LedgerResponse::WatchBlock { id, block } => {
+                self.watch_nodes.observe_result(source.node);
                 self.watches.handle_block(environment, &mut self.watch_nodes, id, block);
             }
             LedgerResponse::Refused { id, error } if source.is_for_watches => {
@@ -268,6 +274,7 @@ impl Ledger {
         match response {
             LedgerResponse::Answer { id, height, answer } => {
                 nodes.confirm_height(now, height);
+                nodes.observe_result(node);
                 queries.handle_answer(environment, nodes, node, id, Reply::Answer(height, answer));
             }
             LedgerResponse::Status { id, status } => {
@@ -283,6 +290,7 @@ impl Ledger {
             }
             LedgerResponse::Receipt { id, receipt } => {
                 nodes.confirm_height(now, receipt.height);
+                nodes.observe_result(node);
                 submissions.handle_receipt(environment, nodes, id, receipt);
             }
             LedgerResponse::Refused { id, error } if submissions.contains(id) => {
@@ -294,6 +302,9 @@ impl Ledger {
             LedgerResponse::Undecided { id, leader } => {
                 nodes.abandon_leader(node, leader);
                 submissions.handle_undecided(now, node, id);
+            }
+            LedgerResponse::Received { .. } if let Some(id) = nodes.get_connection(node) => {
+                environment.network.record_upload(id, now);
             }
             // Only executors and administrators ask for the other responses.
             _ => {}
@@ -322,6 +333,12 @@ impl Ledger {
 
     pub fn drop_connection(&mut self, environment: &mut Environment, source: Source, reason: &str) {
         let node = source.node;
+        if let Some(connection) = self.get_nodes(source).get_connection(node)
+            && (environment.network.count_input_bytes(connection) > 0
+                || environment.network.is_uploading(connection, environment.now))
+        {
+            self.queries.remove_extensions(connection);
+        }
         self.get_nodes(source).fail_connection(environment, node, reason);
         if source.is_for_watches {
             self.watches.redirect_watches(environment, &mut self.watch_nodes, node);
@@ -333,8 +350,9 @@ impl Ledger {
 
     fn check_requests(&mut self, environment: &mut Environment, elapsed: Duration) {
         self.check_connections(environment, false);
+        self.close_redundant_downloads(environment);
         let (now, Self { nodes, queries, submissions, .. }) = (environment.now, &mut *self);
-        if nodes.is_downloading(environment) {
+        if nodes.is_downloading(environment) || nodes.is_uploading(environment) {
             queries.extend_timeouts(elapsed);
             submissions.extend_timeouts(elapsed);
         }
@@ -354,14 +372,29 @@ impl Ledger {
         }
     }
 
+    /// A read is repeated on other nodes before a slow link shows that a large answer is on its way.
+    /// The copies would share the link, so only the most advanced one continues.
+    fn close_redundant_downloads(&mut self, environment: &mut Environment) {
+        let downloads = self.nodes.list_downloads(environment);
+        let count_bytes = |&&(_, id): &&_| environment.network.count_input_bytes(id);
+        let Some(&target) = downloads.iter().max_by_key(count_bytes) else { return };
+        for (node, connection) in downloads {
+            if connection != target.1
+                && !self.submissions.has_sent_to(node)
+                && self.queries.move_queries(connection, target)
+            {
+                self.nodes.close_connection(environment, node);
+            }
+        }
+    }
+
     /// Replaces silent connections, and probes suspect nodes.
     fn check_connections(&mut self, environment: &mut Environment, is_for_watches: bool) {
         for node in 0..self.nodes.get_count() as NodeIndex {
             let source = Source { node, is_for_watches };
-            let silence = self.get_nodes(source).get_silence(environment.now, node);
-            if silence >= SILENCE_TIMEOUT
-                && silence >= SILENCE_TIMEOUT + self.submissions.get_upload_time(node)
-            {
+            let nodes = if is_for_watches { &mut self.watch_nodes } else { &mut self.nodes };
+            let get_upload_time = || self.submissions.get_upload_time(node);
+            if let Some(silence) = nodes.check_silence(environment, node, get_upload_time) {
                 let reason = format!("no response for {} ms", silence.as_millis() as u64);
                 self.drop_connection(environment, source, &reason);
             }

@@ -20,6 +20,8 @@ const RECONNECT_SCHEDULE: Schedule =
     Schedule { initial: Duration::from_millis(100), max: Duration::from_millis(1200) };
 /// A connection that lasted this long after its handshake resets the backoff.
 const STABLE_CONNECTION_TIME: Duration = Duration::from_secs(2);
+/// A connection that leaves a probe unanswered for this long is replaced.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// An older height would shorten a transaction's validity too much.
 const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
 
@@ -39,6 +41,8 @@ struct Node {
     silent_since: Option<Time>,
     /// Unlike `silent_since`, it spans connections.
     outage: Option<Outage>,
+    /// The established connections that fell silent since the last result from the node.
+    silence_count: u32,
 }
 
 pub(crate) struct Nodes {
@@ -254,6 +258,28 @@ impl Nodes {
         connections.any(|id| environment.network.is_downloading(id, environment.now))
     }
 
+    pub(super) fn is_uploading(&self, environment: &Environment) -> bool {
+        let mut connections = self.nodes.iter().filter_map(|node| node.connection);
+        connections.any(|id| environment.network.is_uploading(id, environment.now))
+    }
+
+    /// Returns the nodes whose connections deliver large frames slowly.
+    pub(super) fn list_downloads(
+        &self,
+        environment: &Environment,
+    ) -> Vec<(NodeIndex, ConnectionId)> {
+        let connections =
+            (0..).zip(&self.nodes).filter_map(|(index, it)| Some((index, it.connection?)));
+        connections.filter(|it| environment.network.is_downloading(it.1, environment.now)).collect()
+    }
+
+    /// Returns whether a new request would wait behind an unanswered probe or an incomplete frame.
+    pub(super) fn is_blocked(&self, environment: &Environment, index: NodeIndex) -> bool {
+        let Node { silent_since, connection, .. } = self.get_node(index);
+        silent_since.is_some()
+            || connection.is_some_and(|id| environment.network.count_input_bytes(id) > 0)
+    }
+
     pub(super) fn has_healthy_node(&self) -> bool {
         self.nodes.iter().any(|node| !node.is_suspect)
     }
@@ -279,9 +305,30 @@ impl Nodes {
         (node.silent_since, node.outage) = (None, None);
     }
 
-    /// Returns for how long the node has left a probe unanswered.
-    pub(super) fn get_silence(&self, now: Time, index: NodeIndex) -> Duration {
-        now - self.get_node(index).silent_since.unwrap_or(now)
+    /// Records an answer, a receipt or a block, as opposed to the response to a probe.
+    pub(super) fn observe_result(&mut self, index: NodeIndex) {
+        self.get_node_mut(index).silence_count = 0;
+    }
+
+    /// Returns for how long the node has left a probe unanswered, if its connection must be replaced.
+    /// The next one that is established gets longer, because the link may only be slow.
+    pub(super) fn check_silence(
+        &mut self,
+        environment: &Environment,
+        index: NodeIndex,
+        get_upload_time: impl FnOnce() -> Duration,
+    ) -> Option<Duration> {
+        let (node, Environment { now, network, .. }) = (self.get_node_mut(index), environment);
+        let (silence, connection) = (*now - node.silent_since?, node.connection?);
+        let is_established = node.hello_time.is_some();
+        let timeout =
+            SILENCE_TIMEOUT * if is_established { 1 << node.silence_count.min(2) } else { 1 };
+        let has_failed = silence >= timeout
+            && silence >= timeout + get_upload_time()
+            && !network.is_downloading(connection, *now)
+            && !network.is_uploading(connection, *now);
+        node.silence_count += u32::from(has_failed && is_established);
+        has_failed.then_some(silence)
     }
 
     pub(super) fn observe_hello(&mut self, now: Time, index: NodeIndex, is_compatible: bool) {
@@ -320,6 +367,10 @@ impl Nodes {
         node.outage.get_or_insert(Outage::new(environment.now));
         self.last_failure = Some(format!("ledger node {index}: {reason}"));
         self.abandon_leader(index, None);
+    }
+
+    pub(super) fn close_connection(&mut self, environment: &mut Environment, index: NodeIndex) {
+        self.get_node_mut(index).close_connection(environment);
     }
 
     pub(super) fn close_connections(&mut self, environment: &mut Environment) {

@@ -7,10 +7,10 @@ use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId, encode_value};
 use leasehold_protocol::{Consistency, Error, NodeIndex, Time, check_limit};
 
-use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
-use crate::{Credential, NodeChoice, RequestOptions, Result, SortedMap};
+use crate::{ConnectionId, Credential, NodeChoice, RequestOptions, Result, SortedMap};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);
 /// For long polls, which wait for a block, and when no node is healthy, where more copies would
@@ -28,7 +28,9 @@ struct PendingQuery {
     gap_retry_count: usize,
     choice: NodeChoice,
     options: RequestOptions,
-    deadline: Time,
+    deadline: Deadline,
+    /// The connections with a copy that was not refused. Some may have closed.
+    copies: Vec<ConnectionId>,
     /// The node with the latest copy, or `None` while the query waits for a retry.
     node: Option<NodeIndex>,
     send_time: Time,
@@ -84,7 +86,8 @@ impl Queries {
             },
             choice,
             options,
-            deadline: environment.now + options.timeout,
+            deadline: Deadline::new(environment.now + options.timeout),
+            copies: Vec::new(),
             node: None,
             send_time: environment.now,
             retry_at: environment.now,
@@ -138,9 +141,11 @@ impl Queries {
         id: RequestId,
         error: Error,
     ) {
-        let Some(query) = self.pending.get_mut(&id).filter(|query| query.node == Some(node)) else {
+        let Some(query) = self.pending.get_mut(&id) else { return };
+        query.copies.retain(|&connection| Some(connection) != nodes.get_connection(node));
+        if query.node != Some(node) {
             return;
-        };
+        }
         let fails_over = match error {
             Error::Overloaded { retry_after_ms, .. } if query.options.retries_overloaded => {
                 query.backoff.start_delay(environment, OVERLOAD_SCHEDULE, retry_after_ms);
@@ -180,13 +185,36 @@ impl Queries {
         nodes: &mut Nodes,
         node: NodeIndex,
     ) {
-        let queries = self.pending.values_mut().filter(|query| query.node == Some(node));
-        queries.for_each(|query| query.send_copy(environment, nodes));
+        for query in self.pending.values_mut().filter(|query| query.node == Some(node)) {
+            query.send_copy(environment, nodes);
+        }
+    }
+
+    /// For a connection that fails while it delivers a large frame.
+    pub fn remove_extensions(&mut self, connection: ConnectionId) {
+        let queries = self.pending.values_mut().filter(|query| query.copies.contains(&connection));
+        queries.for_each(|query| query.deadline.remove_extensions());
+    }
+
+    /// Returns false unless `target` has a copy of every query on `source`. Otherwise those queries
+    /// wait for `target` from now on.
+    pub fn move_queries(
+        &mut self,
+        source: ConnectionId,
+        (target_node, target): (NodeIndex, ConnectionId),
+    ) -> bool {
+        let is_covered = (self.pending.values())
+            .all(|query| !query.copies.contains(&source) || query.copies.contains(&target));
+        if is_covered {
+            let queries = self.pending.values_mut().filter(|query| query.copies.contains(&source));
+            queries.for_each(|query| query.node = Some(target_node));
+        }
+        is_covered
     }
 
     pub fn extend_timeouts(&mut self, duration: Duration) {
         for query in self.pending.values_mut().filter(|query| query.node.is_some()) {
-            query.deadline += duration;
+            query.deadline.extend_by(duration);
             query.retry_at += duration;
         }
     }
@@ -194,7 +222,7 @@ impl Queries {
     pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
         let now = environment.now;
         self.pending.retain(|&id, query| {
-            if now >= query.deadline {
+            if now >= query.deadline.get_time() {
                 let timeout = query.options.timeout;
                 let refusal = query.last_refusal.take();
                 environment
@@ -202,7 +230,7 @@ impl Queries {
             } else if now >= query.retry_at {
                 query.retry_query(environment, nodes);
             }
-            now < query.deadline
+            now < query.deadline.get_time()
         });
     }
 }
@@ -215,9 +243,16 @@ impl PendingQuery {
             _ => nodes.choose_node(environment.now),
         };
         (self.node, self.retry_at) = (None, environment.now);
-        if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
-            nodes.authenticate_request(environment, connection, self.credential.as_ref());
-            environment.network.send_encoded(connection, &self.encoding);
+        if let Some(index) = node
+            && let Some(connection) = nodes.connect_node(environment, index)
+        {
+            let has_copy = self.copies.contains(&connection);
+            // Another copy would wait behind the first, and double a large transfer.
+            if !has_copy || !nodes.is_blocked(environment, index) {
+                nodes.authenticate_request(environment, connection, self.credential.as_ref());
+                environment.network.send_encoded(connection, &self.encoding);
+            }
+            self.copies.extend((!has_copy).then_some(connection));
             let has_short_timeout = nodes.has_healthy_node()
                 && !matches!(self.choice, NodeChoice::Only(_))
                 && !self.is_local;

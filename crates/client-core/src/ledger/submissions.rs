@@ -17,7 +17,7 @@ use leasehold_protocol::{
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::{Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Route, Submitted, collect_ids};
+use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Route, Submitted, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
 use crate::{NodeChoice, RequestOptions, Result, SortedMap};
@@ -35,7 +35,7 @@ struct Submission {
     key: Arc<SigningKey>,
     body: Body,
     options: RequestOptions,
-    deadline: Time,
+    deadline: Deadline,
     signed: Option<Signed>,
     stage: Stage,
     backoff: Backoff,
@@ -102,6 +102,16 @@ impl Submissions {
         self.pending.get(&id).is_some()
     }
 
+    pub fn has_sent_to(&self, node: NodeIndex) -> bool {
+        self.pending.values().any(|entry| entry.is_sent_to(|target| target == node))
+    }
+
+    /// Makes the next check of the timeouts end `request`.
+    pub fn expire_submission(&mut self, request: RequestId) {
+        let matches = self.pending.values_mut().filter(|entry| entry.request == request);
+        matches.for_each(|submission| submission.deadline = Deadline::new(Time::ZERO));
+    }
+
     /// Returns how long the large transactions that `node` has not answered may take to reach it.
     pub fn get_upload_time(&self, node: NodeIndex) -> Duration {
         let sent = self.pending.values().filter(|entry| entry.is_sent_to(|target| target == node));
@@ -133,7 +143,7 @@ impl Submissions {
             key,
             body,
             options,
-            deadline: environment.now + options.timeout,
+            deadline: Deadline::new(environment.now + options.timeout),
             signed: None,
             stage: Stage::Waiting { until: environment.now },
             backoff: Backoff::default(),
@@ -157,6 +167,7 @@ impl Submissions {
     /// Makes the submissions at the matching nodes due again. Their copies there stay unanswered.
     pub fn detach_submissions(&mut self, now: Time, filter: impl Fn(NodeIndex) -> bool) {
         for submission in self.pending.values_mut().filter(|entry| entry.is_sent_to(&filter)) {
+            submission.deadline.remove_extensions();
             submission.stage = Stage::Waiting { until: now };
         }
     }
@@ -277,12 +288,12 @@ impl Submissions {
 
     pub fn extend_timeouts(&mut self, duration: Duration) {
         let sent = self.pending.values_mut().filter(|entry| entry.is_sent_to(|_| true));
-        sent.for_each(|submission| submission.deadline += duration);
+        sent.for_each(|submission| submission.deadline.extend_by(duration));
     }
 
     pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
         let now = environment.now;
-        for id in collect_ids(&self.pending, |submission| now >= submission.deadline) {
+        for id in collect_ids(&self.pending, |submission| now >= submission.deadline.get_time()) {
             let submission = &self.pending[&id];
             let error = match (submission.get_unanswered(), &submission.last_refusal) {
                 (Some(&Signed { id: transaction, valid_until_height, .. }), _) => {
@@ -301,7 +312,7 @@ impl Submissions {
             Stage::Sent { time, .. } => now - time >= DISCOVERY_DELAY,
             _ => false,
         };
-        if self.pending.values().any(|entry| is_late(entry)) {
+        if self.pending.values().any(|entry| is_late(entry)) && !nodes.is_uploading(environment) {
             nodes.discover_leader(environment);
         }
     }
@@ -372,7 +383,10 @@ impl Submissions {
         error: Error,
     ) {
         let Some(submission) = self.pending.get_mut(&id) else { return };
-        submission.last_refusal = Some(error.clone());
+        // The first expiry is no failure of the upload, which then gets the long validity.
+        if submission.last_refusal.replace(error.clone()).is_some() {
+            submission.deadline.remove_extensions();
+        }
         let retry_at = match error {
             Error::Overloaded { retry_after_ms, .. } if submission.options.retries_overloaded => {
                 submission.backoff.start_delay(environment, OVERLOAD_SCHEDULE, retry_after_ms);
@@ -384,7 +398,7 @@ impl Submissions {
             }
             _ => Time::MAX,
         };
-        if retry_at < submission.deadline {
+        if retry_at < submission.deadline.get_time() {
             self.retry_with_new_signature(environment, id, retry_at);
         } else {
             self.complete_submission(environment, id, Err(error.into()));

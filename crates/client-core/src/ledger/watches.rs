@@ -11,7 +11,10 @@ use crate::backoff::Backoff;
 use crate::environment::Environment;
 use crate::{Credential, SortedMap};
 
+/// It doubles up to twice while a watch gets no block, since the round trip may be longer.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A watch fails once the nodes have had no room for it for this long.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct Watch {
     request: RequestId,
@@ -23,6 +26,10 @@ struct Watch {
     retry_at: Time,
     /// The refusals since the last block.
     refusal_count: usize,
+    /// The timeouts since the last block.
+    timeout_count: u32,
+    /// The time of the first `Overloaded` since a node last accepted the watch.
+    overload_time: Option<Time>,
     backoff: Backoff,
 }
 
@@ -62,6 +69,8 @@ impl Watches {
             node: None,
             retry_at,
             refusal_count: 0,
+            timeout_count: 0,
+            overload_time: None,
             backoff,
         };
         self.send_watch(environment, nodes, Box::new(watch));
@@ -92,6 +101,7 @@ impl Watches {
         let Some(watch) = self.active.get_mut(&id) else { return };
         if block.height == watch.height + 1 {
             (watch.height, watch.refusal_count) = (block.height, 0);
+            (watch.timeout_count, watch.overload_time) = (0, None);
             (watch.retry_at, watch.backoff) = (environment.now + BLOCK_TIMEOUT, Backoff::default());
             environment.replies.push_back((watch.request, Ok(Reply::Block(block))));
         } else if block.height > watch.height {
@@ -107,11 +117,14 @@ impl Watches {
         error: Error,
     ) {
         let Some(mut watch) = self.active.remove(&id) else { return };
+        let now = environment.now;
         watch.refusal_count += 1;
         match error {
             // A node that has just restarted retains fewer blocks than the others.
             Error::Gap { .. } if watch.refusal_count < nodes.get_count() => {}
-            Error::Overloaded { retry_after_ms, .. } => {
+            Error::Overloaded { retry_after_ms, .. }
+                if now - *watch.overload_time.get_or_insert(now) < OVERLOAD_TIMEOUT =>
+            {
                 watch.backoff.start_delay(environment, OVERLOAD_SCHEDULE, retry_after_ms);
             }
             Error::Unavailable(_) | Error::NotLeader { .. } | Error::SlowConsumer => {
@@ -149,6 +162,9 @@ impl Watches {
     pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
         let now = environment.now;
         for id in collect_ids(&self.active, |watch| now >= watch.retry_at) {
+            if let Some(watch) = self.active.get_mut(&id).filter(|watch| watch.node.is_some()) {
+                (watch.timeout_count, watch.overload_time) = (watch.timeout_count + 1, None);
+            }
             self.restart_watch(environment, nodes, id);
         }
     }
@@ -167,7 +183,8 @@ impl Watches {
             environment
                 .network
                 .send(connection, &LedgerRequest::Watch { id, filter, after_height });
-            (watch.node, watch.retry_at) = (node, environment.now + BLOCK_TIMEOUT);
+            (watch.node, watch.retry_at) =
+                (node, environment.now + BLOCK_TIMEOUT * (1 << watch.timeout_count.min(2)));
         }
         self.active.insert(id, watch);
     }

@@ -59,6 +59,8 @@ pub struct Fixture {
     pub delays_next_checkpoint: bool,
     pub query_count: usize,
     pub submissions: VecDeque<Submission>,
+    /// The watches that nodes have received, each with the time.
+    pub watches: VecDeque<(Time, ConnectionId, RequestId)>,
     /// Encoded requests to the executor.
     executor_input: Vec<u8>,
     /// The connection of the latest request to the executor.
@@ -108,6 +110,7 @@ impl Fixture {
             delays_next_checkpoint: false,
             query_count: 0,
             submissions: VecDeque::new(),
+            watches: VecDeque::new(),
             executor_input: Vec::new(),
             executor: None,
             peers: BTreeMap::new(),
@@ -162,6 +165,14 @@ impl Fixture {
             LedgerRequest::Query { id, .. } => Some((*connection, *id)),
             _ => None,
         })
+    }
+
+    /// Returns the requests that silent nodes have received, other than probes.
+    pub fn take_pending_requests(&mut self) -> Vec<(ConnectionId, LedgerRequest)> {
+        use LedgerRequest::{Query, Status};
+        let requests =
+            self.requests.drain(..).map(|(connection, _, request)| (connection, request));
+        requests.filter(|(_, it)| !matches!(it, Query { id: 0, .. } | Status { .. })).collect()
     }
 
     fn is_silent(&self, connection: ConnectionId) -> bool {
@@ -315,9 +326,10 @@ impl Fixture {
                 let signed = SignedTransaction::decode(transaction).unwrap();
                 return self.submissions.push_back(Submission { connection, id, signed });
             }
-            LedgerRequest::Watch { .. }
-            | LedgerRequest::Cancel { .. }
-            | LedgerRequest::Authenticate(_) => return,
+            LedgerRequest::Watch { id, .. } => {
+                return self.watches.push_back((self.now, connection, id));
+            }
+            LedgerRequest::Cancel { .. } | LedgerRequest::Authenticate(_) => return,
             request => panic!("unexpected request {request:?}"),
         };
         self.send_message(connection, &response);
@@ -369,7 +381,7 @@ impl Fixture {
     }
 }
 
-fn encode_frame(message: &impl serde::Serialize) -> Vec<u8> {
+pub fn encode_frame(message: &impl serde::Serialize) -> Vec<u8> {
     let mut frame = Vec::new();
     append_frame(&mut frame, |payload| append_value(payload, message));
     frame

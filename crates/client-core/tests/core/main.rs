@@ -9,5 +9,6 @@ mod reachability;
 mod reconnects;
 mod recovery;
 mod requests;
+mod slow_links;
 mod steps;
 mod subscribers;

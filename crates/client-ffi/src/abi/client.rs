@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use leasehold_client::{Error, Result};
 
 use super::boundary::{catch_panic, publish_value};
+use super::fork::ProcessToken;
 use super::hosted::Connections;
 use super::{to_slice, to_text, unbox_value};
 use crate::arguments::Arguments;
@@ -31,6 +32,7 @@ pub struct Client {
     signal: Arc<Signal>,
     /// It follows `session`, whose handles release their slots through it when they are dropped.
     pub(super) transport: Transport,
+    process: ProcessToken,
 }
 
 pub(super) enum Transport {
@@ -79,7 +81,7 @@ impl Client {
             options.check_empty()?;
             let signal = Arc::<Signal>::default();
             let session = Mutex::new(Session::new(client, is_lenient, signal.clone().into()));
-            Ok(Box::new(Self { session, signal, transport }))
+            Ok(Box::new(Self { session, signal, transport, process: ProcessToken::new() }))
         };
         catch_panic(create_client).flatten().map_err(set_last_error).ok()
     }
@@ -87,6 +89,11 @@ impl Client {
     /// Returns `None` if `run` panics, after which the session reports only that failure.
     pub(super) fn run_guarded<T>(&self, run: impl FnOnce() -> T) -> Option<T> {
         catch_panic(run).map_err(|error| lock_mutex(&self.session).fail(error)).ok()
+    }
+
+    /// A hosted client has no thread, so a child can continue it.
+    fn is_inherited(&self) -> bool {
+        self.get_connections().is_none() && !self.process.is_current()
     }
 
     /// If `update` panics, it runs again on the failed session.
@@ -128,7 +135,13 @@ fn set_last_error(error: Error) {
 }
 
 fn check_client(client: Option<&Client>) -> Result<&Client> {
-    client.ok_or_else(|| create_invalid_error("client is null: its creation may have failed"))
+    match client {
+        None => Err(create_invalid_error("client is null: its creation may have failed")),
+        Some(client) if client.is_inherited() => {
+            Err(create_invalid_error("client belongs to the parent of a fork: create another"))
+        }
+        Some(client) => Ok(client),
+    }
 }
 
 /// Returns the error of the last function that failed on this thread, until the next one fails.
@@ -141,7 +154,11 @@ pub extern "C" fn leasehold_get_last_error() -> *const Value {
 /// active. No other thread may be using it. It does not wait for the network.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_free_client(client: Option<Box<Client>>) {
-    drop(catch_panic(|| drop(client)));
+    match client {
+        // Its destructors would wait for the parent's thread, and release the parent's slots.
+        Some(client) if client.is_inherited() => std::mem::forget(client),
+        client => drop(catch_panic(|| drop(client))),
+    }
 }
 
 /// Starts `method` on `target`, which is a handle, a stream, or 0 for the client. It takes
@@ -162,7 +179,8 @@ pub unsafe extern "C" fn leasehold_start_call(
 
 /// As `leasehold_start_call`, but waits for the result and returns it, valid as long as an event of
 /// `leasehold_poll_event`. After `timeout_ms` it cancels the call, and returns the error
-/// `outcome_unknown`. A method that needs no I/O also completes with a timeout of 0.
+/// `outcome_unknown`, with the `transaction_id` of a ledger transaction that is unanswered. A `write`
+/// that cannot take effect is refused instead. A method that needs no I/O also completes with a timeout of 0.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_call(
     client: Option<&Client>,
@@ -183,17 +201,26 @@ pub unsafe extern "C" fn leasehold_call(
         id
     });
     let result = client.wait_for_event(timeout_ms, &mut |session| session.poll_result(id));
-    publish_event(result.unwrap_or_else(|| {
-        leasehold_release(Some(client), id);
-        Event::from_result(id, Err(Error::Timeout(format!("waited {timeout_ms} ms for {method}"))))
-    }))
+    let expire_call = |session: &mut Session| {
+        session.poll_result(id).unwrap_or_else(|| {
+            // Any other method may have taken effect in an earlier transaction.
+            let is_conclusive =
+                |error: &Error| method == "write" || matches!(error, Error::OutcomeUnknown { .. });
+            let timeout = Error::Timeout(format!("waited {timeout_ms} ms for {method}"));
+            Event::from_result(
+                id,
+                Err(session.expire_call(id).filter(is_conclusive).unwrap_or(timeout)),
+            )
+        })
+    };
+    publish_event(result.unwrap_or_else(|| client.update_session(expire_call)))
 }
 
 /// Cancels call `id`, or frees the handle or the stream that it created. A cancelled request may
 /// still take effect. A freed handle releases its slot, and leaves its delegation active.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_release(client: Option<&Client>, id: u64) {
-    if let Some(client) = client {
+    if let Ok(client) = check_client(client) {
         client.update_session(|session| session.release(id));
     }
 }

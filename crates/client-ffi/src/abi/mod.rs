@@ -7,6 +7,7 @@
 
 mod boundary;
 mod client;
+mod fork;
 mod hosted;
 #[cfg(not(target_family = "wasm"))]
 mod native;

@@ -101,6 +101,13 @@ impl Client {
         crate::driver::erase_future(self.driver.submit(self.get_key()?, body, self.request)).await
     }
 
+    /// For the C ABI, whose calls have timeouts of their own. No other thread may drop a future of
+    /// this client meanwhile.
+    #[doc(hidden)]
+    pub fn expire_dropped_submission(&self, drop_future: impl FnOnce()) -> Option<Error> {
+        self.driver.expire_dropped_submission(drop_future)
+    }
+
     /// Waits until the transaction of an [`Error::OutcomeUnknown`] has an outcome. `None` proves
     /// that it never took effect.
     pub async fn resolve_transaction(

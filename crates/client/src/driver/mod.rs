@@ -176,6 +176,25 @@ impl Driver {
         }
     }
 
+    /// Ends the submission whose future `drop_future` drops, and returns the error of its timeout.
+    pub fn expire_dropped_submission(&self, drop_future: impl FnOnce()) -> Option<Error> {
+        let list_dropped = || {
+            let requests = &self.lock().requests;
+            Vec::from_iter(requests.iter().filter(|(_, it)| it.is_closed()).map(|(&id, _)| id))
+        };
+        let earlier_ids = rustc_hash::FxHashSet::from_iter(list_dropped());
+        drop_future();
+        let id = list_dropped().into_iter().find(|id| !earlier_ids.contains(id))?;
+        let (sender, mut receiver) = oneshot::channel();
+        self.update(|shared, now| {
+            if let Some(previous) = shared.requests.get_mut(&id) {
+                *previous = sender;
+                shared.core.expire_submission(now, id);
+            }
+        });
+        receiver.try_recv().ok()?.err()
+    }
+
     pub fn start_watch(
         &self,
         filter: WatchFilter,

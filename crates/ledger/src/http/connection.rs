@@ -24,6 +24,7 @@ use tokio_util::sync::PollSemaphore;
 use tower::Layer;
 
 use super::error::{ApiError, ApiResult};
+use crate::transport::WRITE_TIMEOUT;
 
 /// Holds the largest transaction in base64.
 const MAX_BODY_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
@@ -32,13 +33,16 @@ const MAX_HEAD_BYTES: usize = 80 * 1024;
 /// A request or WebSocket message above this size needs one of `MAX_LARGE_INPUTS` permits.
 const SMALL_INPUT_BYTES: usize = 32 * 1024;
 pub(super) const MAX_LARGE_INPUTS: usize = 64;
-/// A client that accepts no byte for this long is disconnected, which frees its responses.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) async fn serve_connection(stream: Stream, router: Router, large_inputs: Arc<Semaphore>) {
+pub(super) async fn serve_connection(
+    mut stream: Stream,
+    router: Router,
+    large_inputs: Arc<Semaphore>,
+) {
+    stream.set_write_timeout(WRITE_TIMEOUT);
     let meter = InputMeter::default();
     let service = TowerToHyperService::new(Extension(meter.clone()).layer(router));
-    let stream = LimitedStream { stream, meter, large_inputs, write_deadline: None };
+    let stream = LimitedStream { stream, meter, large_inputs };
     let result = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(FRAME_TIMEOUT)
@@ -103,8 +107,6 @@ struct LimitedStream {
     stream: Stream,
     meter: InputMeter,
     large_inputs: Arc<Semaphore>,
-    /// Set while a write is blocked.
-    write_deadline: Option<Pin<Box<Sleep>>>,
 }
 
 /// Starts `deadline` unless it runs already, and fails once it has passed.
@@ -116,21 +118,6 @@ fn check_deadline(
     match deadline.get_or_insert_with(|| Box::pin(sleep(duration))).as_mut().poll(context) {
         Poll::Ready(()) => Err(io::ErrorKind::TimedOut.into()),
         Poll::Pending => Ok(()),
-    }
-}
-
-impl LimitedStream {
-    fn poll_output<T>(
-        &mut self,
-        context: &mut Context<'_>,
-        poll: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
-    ) -> Poll<io::Result<T>> {
-        let result = poll(Pin::new(&mut self.stream), context);
-        match &result {
-            Poll::Ready(_) => self.write_deadline = None,
-            Poll::Pending => check_deadline(&mut self.write_deadline, WRITE_TIMEOUT, context)?,
-        }
-        result
     }
 }
 
@@ -168,7 +155,7 @@ impl AsyncWrite for LimitedStream {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_output(context, |stream, context| stream.poll_write(context, buffer))
+        Pin::new(&mut self.stream).poll_write(context, buffer)
     }
 
     fn poll_write_vectored(
@@ -176,7 +163,7 @@ impl AsyncWrite for LimitedStream {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.poll_output(context, |stream, context| stream.poll_write_vectored(context, buffers))
+        Pin::new(&mut self.stream).poll_write_vectored(context, buffers)
     }
 
     /// Makes hyper queue a response without copying it, so that it keeps its permit until sent.
@@ -185,10 +172,10 @@ impl AsyncWrite for LimitedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_output(context, AsyncWrite::poll_flush)
+        Pin::new(&mut self.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_output(context, AsyncWrite::poll_shutdown)
+        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -133,12 +133,14 @@ impl Socket {
 }
 
 impl Transport for &mut Socket {
-    async fn read_payload(&mut self) -> Result<Bytes, Closed> {
+    async fn read_payload(&mut self) -> Result<Option<Bytes>, Closed> {
+        let mut has_read = false;
         loop {
             match self.decode_input().map_err(|error| Closed(Some(error)))? {
-                Decoded::Message(payload) => return Ok(payload.into()),
+                Decoded::Message(payload) => return Ok(Some(payload.into())),
                 Decoded::Closed => return Err(Closed(None)),
-                Decoded::Incomplete => {}
+                Decoded::Incomplete if has_read && self.deadline.is_some() => return Ok(None),
+                Decoded::Incomplete => has_read = true,
             }
             let result = match self.deadline {
                 None => self.receive_input().await,

@@ -154,7 +154,8 @@ pub enum LedgerResponse {
         id: RequestId,
         state_hash: StateHash,
     },
-    /// Only says that a `Commit` or a `CommitPart` has crossed the link.
+    /// Only says that a `Commit` or a `CommitPart` has crossed the link. With ID 0, it says that
+    /// more bytes of a client's incomplete frame have.
     Received {
         id: RequestId,
     },
