@@ -1,11 +1,18 @@
 //! When a voter campaigns, and the repetition of its requests.
+//!
+//! An election syncs twice in turn, which may take longer than any timeout. So the timers wait
+//! while a vote is being synced. They decide only when a voter campaigns, and never how it votes.
+
+use std::time::Duration;
 
 use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::{NodeIndex, Time};
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
 use crate::local::LocalNode;
 use crate::message::to_raft_id;
+use crate::{Body, RaftMessage, Term};
 
 /// A follower refuses votes for this long after a heartbeat, and a leader checks its quorum.
 pub(crate) const LEASE_TICKS: usize = 14;
@@ -16,17 +23,35 @@ pub(crate) const MAX_ELECTION_TICKS: usize = MIN_ELECTION_TICKS + VOTER_COUNT * 
 /// Pre-votes are repeated only this long, or the voters that a partition kept from a quorum would
 /// all campaign together when it heals.
 const PRE_VOTE_REPEAT_TICKS: usize = 4;
+/// A stalled leader has the longest log, and would win again. It abstains only this long, because
+/// it may be the only voter that can be elected.
+const ABSTENTION_DURATION: Duration = Duration::from_secs(3);
+/// A candidate announces its campaign for this long after a voter has reported its sync.
+const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct Election {
     /// The last request for a vote or a pre-vote that raft-rs sent.
     vote_request: eraftpb::Message,
+    abstains_until: Time,
+    announced_term: Term,
+    announces_until: Time,
 }
 
 impl Election {
-    pub(crate) fn tick_raft(&mut self, local: &mut LocalNode, runs_timers: bool) {
-        if runs_timers {
-            let rank = (u64::from(local.config.node) + local.raft.term) as usize % VOTER_COUNT;
+    pub(crate) fn tick_raft(
+        &mut self,
+        local: &mut LocalNode,
+        runs_timers: bool,
+        is_syncing_vote: bool,
+    ) {
+        if is_syncing_vote || local.now < self.announces_until {
+            announce_campaign(local);
+        }
+        if is_syncing_vote && local.get_leader().is_none() {
+            local.raft.election_elapsed = 0;
+        } else if runs_timers {
+            let rank = compute_rank(local, local.config.node);
             let timeout_ticks = MIN_ELECTION_TICKS + rank * ELECTION_STEP_TICKS;
             local.raft.set_randomized_election_timeout(timeout_ticks);
             local.raft.tick();
@@ -36,6 +61,29 @@ impl Election {
             if local.raft.election_elapsed >= LEASE_TICKS {
                 local.raft.leader_id = raft::INVALID_ID;
             }
+        }
+    }
+
+    pub(crate) fn step_down(&mut self, local: &mut LocalNode) {
+        local.raft.become_follower(local.raft.term, raft::INVALID_ID);
+        self.abstains_until = local.now + ABSTENTION_DURATION;
+    }
+
+    pub(crate) fn permits_campaign(&self, local: &LocalNode) -> bool {
+        local.now >= self.abstains_until
+    }
+
+    pub(crate) fn announce_new_term(&mut self, local: &mut LocalNode) {
+        if std::mem::replace(&mut self.announced_term, local.raft.term) != local.raft.term {
+            announce_campaign(local);
+        }
+    }
+
+    /// A voter is syncing its vote for this node.
+    pub(crate) fn handle_progress(&mut self, local: &mut LocalNode) {
+        if local.raft.state == StateRole::Candidate {
+            local.raft.election_elapsed = 0;
+            self.announces_until = local.now + ANNOUNCEMENT_DURATION;
         }
     }
 
@@ -63,5 +111,44 @@ impl Election {
                 local.raft.msgs.push(eraftpb::Message { to, ..self.vote_request.clone() });
             }
         }
+    }
+}
+
+/// The voter with rank 0 has the shortest timeout.
+fn compute_rank(local: &LocalNode, node: NodeIndex) -> usize {
+    (u64::from(node) + local.raft.term) as usize % VOTER_COUNT
+}
+
+fn announce_campaign(local: &mut LocalNode) {
+    if local.raft.state == StateRole::Candidate {
+        local.send_to_voters(&Body::Campaigning { term: local.raft.term });
+    }
+}
+
+/// Restarts the election timer, unless this node has a leader or a part in the election of `term`.
+pub(crate) fn handle_campaigning(local: &mut LocalNode, term: Term) {
+    let raft = &local.raft;
+    let has_leader =
+        local.is_leader() || (local.get_leader().is_some() && raft.election_elapsed < LEASE_TICKS);
+    let is_undecided = raft.state != StateRole::Candidate && raft.raft_log.last_term() < term;
+    if !has_leader && (term > raft.term || (term == raft.term && is_undecided)) {
+        local.raft.become_follower(local.raft.term, raft::INVALID_ID);
+    }
+}
+
+/// On a long round trip, several voters time out before the first one's request arrives. All would
+/// win their pre-votes and split the vote, so each withdraws for one with a better log or rank.
+pub(crate) fn withdraw_for_better_candidate(
+    local: &mut LocalNode,
+    from: NodeIndex,
+    pre_vote: &RaftMessage,
+) {
+    let own_position = local.get_log().get_last_position();
+    let has_lower_rank = compute_rank(local, from) < compute_rank(local, local.config.node);
+    if local.raft.state == StateRole::PreCandidate
+        && pre_vote.term == local.raft.term + 1
+        && (pre_vote.get_position(), has_lower_rank) > (own_position, false)
+    {
+        local.raft.become_follower(local.raft.term, raft::INVALID_ID);
     }
 }

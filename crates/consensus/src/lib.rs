@@ -19,6 +19,7 @@ mod peers;
 mod reads;
 mod recovery;
 mod routes;
+mod stall;
 mod types;
 mod writes;
 

@@ -58,6 +58,10 @@ impl Log {
         log
     }
 
+    pub(crate) fn get_base_index(&self) -> LogIndex {
+        self.base.index
+    }
+
     pub(crate) fn get_last_index(&self) -> LogIndex {
         self.base.index + self.slots.len() as u64
     }

@@ -50,6 +50,7 @@ pub enum Body {
         term: Term,
         last_position: LogPosition,
         leads: bool,
+        is_recovered: bool,
         has_chain_started: bool,
     },
     /// From the leader: a voter's stored barrier, or for a replica the last committed entry.
@@ -91,6 +92,16 @@ pub enum Body {
     Agreed(AgreedDigest),
     /// From the leader's application, about the entry that it will propose next.
     Preview(Bytes),
+    /// To the leader or candidate of `term`: a sync is running, or a part of a large message or of
+    /// a snapshot has arrived. Like `Campaigning`, it only postpones timeouts.
+    Progress {
+        term: Term,
+        is_receiving: bool,
+    },
+    /// From a candidate that waits for its own sync, or for that of a voter.
+    Campaigning {
+        term: Term,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,7 +114,8 @@ pub enum RaftKind {
     PreVoteResponse,
     Vote,
     VoteResponse,
-    /// Names the leader's restart point in `log_term` and `index`. The follower fetches it.
+    /// Names the leader's restart point in `log_term` and `index`, and the index before its first
+    /// entry in `commit_index`. A follower that has not committed the latter fetches the snapshot.
     SnapshotOffer,
     TimeoutNow,
 }

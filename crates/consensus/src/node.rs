@@ -10,7 +10,10 @@ use raft::{Raft, StateRole};
 
 use crate::agreement::Agreement;
 use crate::delivery::Delivery;
-use crate::election::{Election, LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS};
+use crate::election::{
+    Election, LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS, handle_campaigning,
+    withdraw_for_better_candidate,
+};
 use crate::local::{LocalNode, is_voter};
 use crate::log::{BATCH_BYTES, Log, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
@@ -18,6 +21,7 @@ use crate::ordering::MessageOrder;
 use crate::peers::{MAX_INFLIGHT_APPENDS, Peers, resume_appends};
 use crate::reads::Reads;
 use crate::recovery::{Answer, Recovery};
+use crate::stall::{StallDetector, report_sync, send_progress};
 use crate::writes::Writes;
 use crate::{
     Action, Body, Config, Entry, Event, Execution, LogIndex, LogPosition, Message, RaftKind,
@@ -38,6 +42,7 @@ pub struct Consensus {
     /// That of the last `RaftMessage` sent.
     last_sequence: u64,
     election: Election,
+    stall: StallDetector,
     recovery: Recovery,
     writes: Writes,
     delivery: Delivery,
@@ -88,6 +93,7 @@ impl Consensus {
             order: MessageOrder::default(),
             last_sequence: 0,
             election: Election::default(),
+            stall: StallDetector::default(),
             recovery: Recovery::new(stored),
             writes: Writes::new(stored),
             delivery: Delivery::new(first.index),
@@ -119,7 +125,11 @@ impl Consensus {
             // A divergent leader sends heartbeats until its successor takes over.
             let runs_timers =
                 self.can_campaign() || (self.agreement.is_diverged() && self.local.is_leader());
-            self.election.tick_raft(&mut self.local, runs_timers);
+            self.election.tick_raft(&mut self.local, runs_timers, self.writes.is_syncing_vote(now));
+            report_sync(&mut self.local, &self.writes);
+            if self.stall.tick_stall(&mut self.local, &mut self.peers, &self.writes) {
+                self.election.step_down(&mut self.local);
+            }
             self.recovery.tick_recovery(&mut self.local);
             self.peers.tick_leader(&mut self.local, self.writes.is_backlogged());
             self.peers.repeat_appends(&mut self.local);
@@ -154,14 +164,20 @@ impl Consensus {
                 round,
                 needs_minimum,
             ),
-            Body::PollAnswer { round, term, last_position, leads, has_chain_started }
-                if is_for_this_process =>
-            {
+            Body::PollAnswer {
+                round,
+                term,
+                last_position,
+                leads,
+                is_recovered,
+                has_chain_started,
+            } if is_for_this_process => {
                 let answer = Answer {
                     process_id,
                     term,
                     last_position,
                     is_corrupt: false,
+                    is_recovered,
                     has_chain_started,
                 };
                 self.recovery.handle_poll_answer(&mut self.local, from, round, answer, leads);
@@ -169,14 +185,28 @@ impl Consensus {
             Body::CorruptPollAnswer { round, term, last_position, has_chain_started }
                 if is_for_this_process =>
             {
-                let answer =
-                    Answer { process_id, term, last_position, is_corrupt: true, has_chain_started };
+                let answer = Answer {
+                    process_id,
+                    term,
+                    last_position,
+                    is_corrupt: true,
+                    is_recovered: false,
+                    has_chain_started,
+                };
                 self.recovery.handle_poll_answer(&mut self.local, from, round, answer, false);
             }
             Body::Minimum(position) if is_for_this_process => {
                 self.recovery.handle_minimum(&mut self.local, position)
             }
+            Body::Campaigning { term } => {
+                self.recovery.handle_campaigning();
+                handle_campaigning(&mut self.local, term);
+            }
             _ if !self.recovery.has_minimum() => {}
+            Body::Progress { term, is_receiving } if term == self.local.raft.term => {
+                self.peers.handle_progress(&self.local, from, is_receiving);
+                self.election.handle_progress(&mut self.local);
+            }
             Body::Raft(message) => self.handle_raft_message(from, message, is_for_this_process),
             Body::ReadRequest { id } => {
                 self.reads.handle_read_request(&mut self.local, from, process_id, id)
@@ -233,6 +263,7 @@ impl Consensus {
                 !self.peers.absorb_heartbeat_response(&mut self.local, from, message.term)
             }
             RaftKind::AppendResponse => {
+                self.peers.observe_append_response(&mut self.local, from, &message);
                 let Some(response) =
                     self.peers.hold_append_response(&mut self.local, from, message)
                 else {
@@ -241,9 +272,22 @@ impl Consensus {
                 message = response;
                 true
             }
-            RaftKind::PreVote | RaftKind::Vote => self.recovery.permits_vote(position),
+            RaftKind::PreVote => {
+                withdraw_for_better_candidate(&mut self.local, from, &message);
+                self.recovery.permits_vote(position)
+            }
+            RaftKind::Vote => self.recovery.permits_vote(position),
             RaftKind::PreVoteResponse | RaftKind::VoteResponse => is_for_this_process,
             RaftKind::TimeoutNow => self.can_campaign(),
+            // The leader's log continues an earlier snapshot that this node has fetched. raft-rs
+            // answers an append from before the commit index with that index.
+            RaftKind::SnapshotOffer
+                if message.commit_index <= self.local.raft.raft_log.committed =>
+            {
+                (message.kind, message.commit_index) = (RaftKind::Append, 0);
+                (message.log_term, message.index) = (0, 0);
+                true
+            }
             RaftKind::SnapshotOffer => {
                 let is_needed = self.needs_snapshot(position);
                 if is_needed && !self.is_fetching_snapshot {
@@ -279,6 +323,17 @@ impl Consensus {
             if peer.is_current && peer.matched_index == last_index {
                 self.local.send(peer.node, Body::Preview(data.clone()));
             }
+        }
+    }
+
+    /// Reports that a further part of a large message or of a snapshot of `from` has arrived. The
+    /// driver does so several times a second while a transfer lasts.
+    pub fn handle_receiving(&mut self, now: Time, from: NodeIndex) {
+        self.local.now = now;
+        if let Some(leader) = self.local.get_leader()
+            && (leader == from || self.is_fetching_snapshot)
+        {
+            send_progress(&mut self.local, leader, true);
         }
     }
 
@@ -424,6 +479,7 @@ impl Consensus {
     fn can_campaign(&self) -> bool {
         is_voter(self.local.config.node)
             && self.recovery.is_complete()
+            && self.election.permits_campaign(&self.local)
             && self.agreement.permits_campaign(&self.local)
             && self.delivery.count_application_lag(&self.local) <= MAX_CAMPAIGN_LAG_ENTRIES
     }
@@ -433,7 +489,11 @@ impl Consensus {
         self.peers.release_append_responses(&mut self.local);
         // Only the scan for membership changes reads this. `Delivery` tracks the application.
         self.local.raft.raft_log.applied = self.local.raft.raft_log.committed;
-        self.writes.flush_writes(&mut self.local, &mut self.delivery, &self.recovery);
+        let Self { local, delivery, recovery, peers, .. } = self;
+        let retained_bytes =
+            local.config.retained_log_bytes.saturating_add(peers.catch_up_log_bytes);
+        self.writes.flush_writes(local, delivery, recovery, retained_bytes);
+        self.election.announce_new_term(local);
         self.flush_raft_messages();
         self.recovery.observe_log(self.local.raft.store().get_last_position());
         self.peers.answer_barriers(&mut self.local);
@@ -454,8 +514,8 @@ impl Consensus {
             let to = from_raft_id(message.to).expect("raft-rs addresses only known peers");
             self.election.observe_vote_request(&message);
             self.last_sequence += 1;
-            let message = RaftMessage::from_raft(message, self.last_sequence);
-            self.peers.observe_sent(&mut self.local, to, &message);
+            let mut message = RaftMessage::from_raft(message, self.last_sequence);
+            self.peers.observe_sent(&mut self.local, to, &mut message);
             // These state something about this node's term, vote or log, which must be on disk.
             let needs_sync = matches!(
                 message.kind,

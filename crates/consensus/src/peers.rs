@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::{NodeIndex, Time};
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
-use raft::{Progress, StateRole};
+use raft::{Progress, ProgressState};
 
 use crate::local::{LocalNode, QUORUM, is_voter};
 use crate::message::to_raft_id;
@@ -21,6 +21,11 @@ const MAX_APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const MIN_APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 /// Between those limits, the repetitions to one peer use this bandwidth.
 const APPEND_RETRY_BYTES_PER_MS: u64 = 200;
+/// A peer that has lost an append needs all later ones again, so a larger append is sent only to a
+/// peer whose log is known to precede it. A probe is repeated without its entries.
+const MAX_PROBE_BYTES: u64 = 60_000;
+/// How long one sign of a peer's progress counts.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 /// A peer that lacks more committed entries is not reported as current.
@@ -30,6 +35,8 @@ const MAX_CURRENT_LAG_ENTRIES: u64 = 3;
 pub(crate) struct Peer {
     last_heard: Time,
     append_retry_time: Time,
+    /// Until then it counts as receiving or syncing the log.
+    works_until: Time,
     /// Appended after the first poll of this process arrived, and so after it started.
     barrier: Option<LogPosition>,
     awaits_barrier: bool,
@@ -44,11 +51,13 @@ pub(crate) struct Peers {
     pub(crate) peers: BTreeMap<NodeIndex, Peer>,
     /// When the held append responses are released at the latest. `Time::MAX` without any.
     pub(crate) commit_deadline: Time,
+    /// What the log keeps beyond `Config::retained_log_bytes`, for a peer that is catching up.
+    pub(crate) catch_up_log_bytes: u64,
 }
 
 impl Peers {
     pub(crate) fn new() -> Self {
-        Self { peers: BTreeMap::new(), commit_deadline: Time::MAX }
+        Self { peers: BTreeMap::new(), commit_deadline: Time::MAX, catch_up_log_bytes: 0 }
     }
 
     /// A new process may have lost entries that the old one acknowledged. A delayed message of the
@@ -67,6 +76,7 @@ impl Peers {
         let peer = Peer {
             last_heard: local.now,
             append_retry_time: Time::ZERO,
+            works_until: Time::ZERO,
             barrier: None,
             awaits_barrier: false,
             execution: None,
@@ -93,6 +103,49 @@ impl Peers {
 
     pub(crate) fn is_responsive(&self, local: &LocalNode, node: NodeIndex) -> bool {
         self.peers.get(&node).is_some_and(|peer| local.now - peer.last_heard < RESPONSE_TIMEOUT)
+    }
+
+    pub(crate) fn handle_progress(
+        &mut self,
+        local: &LocalNode,
+        from: NodeIndex,
+        is_receiving: bool,
+    ) {
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| local.is_leader()) else { return };
+        peer.works_until = local.now + PROGRESS_TIMEOUT;
+        if is_receiving {
+            peer.append_retry_time = peer.works_until;
+        }
+    }
+
+    /// Returns the number of other voters that have the whole log, or are getting closer to it.
+    pub(crate) fn count_working_voters(&self, local: &LocalNode) -> usize {
+        let last_index = local.get_log().get_last_index();
+        let is_working = |&node: &NodeIndex| {
+            self.peers.get(&node).is_some_and(|peer| local.now < peer.works_until)
+                || get_progress(local, node).is_some_and(|progress| progress.matched == last_index)
+        };
+        local.list_other_voters().filter(is_working).count()
+    }
+
+    pub(crate) fn observe_append_response(
+        &mut self,
+        local: &mut LocalNode,
+        from: NodeIndex,
+        response: &RaftMessage,
+    ) {
+        if !local.is_leader() || response.term != local.raft.term || response.is_rejection {
+            return;
+        }
+        let Some(progress) = local.raft.mut_prs().get_mut(to_raft_id(from)) else { return };
+        if response.index > progress.matched {
+            self.handle_progress(local, from, false);
+        } else if progress.state == ProgressState::Probe && response.index + 1 == progress.next_idx
+        {
+            // raft-rs ignores the answer to an empty probe, which acknowledges nothing new.
+            progress.become_replicate();
+            local.raft.send_append(to_raft_id(from));
+        }
     }
 
     pub(crate) fn request_barrier(&mut self, local: &mut LocalNode, node: NodeIndex) {
@@ -145,6 +198,18 @@ impl Peers {
             local.peer_processes.remove(&node);
             change_learner(local, node, ConfChangeType::RemoveNode);
         }
+        let restart_point = local.get_log().restart_point;
+        let is_catching_up = |(&node, peer): (&NodeIndex, &Peer)| {
+            local.now - peer.last_heard <= REPLICA_TIMEOUT
+                && get_progress(local, node)
+                    .is_some_and(|it| it.matched < restart_point.position.index)
+        };
+        self.catch_up_log_bytes = if local.is_leader() && self.peers.iter().any(is_catching_up) {
+            // A link that can carry the load transfers a snapshot before the log grows by its size.
+            restart_point.byte_count
+        } else {
+            0
+        };
         let has_failed_transfer =
             !local.accepts_proposals() && local.raft.lead_transferee.is_none();
         if local.is_leader() && (has_failed_transfer || is_disk_backlogged) {
@@ -176,12 +241,18 @@ impl Peers {
         &mut self,
         local: &mut LocalNode,
         to: NodeIndex,
-        message: &RaftMessage,
+        message: &mut RaftMessage,
     ) {
         if !message.entries.is_empty()
             && let Some(peer) = self.peers.get_mut(&to)
         {
-            let byte_count: u64 = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
+            let mut byte_count: u64 =
+                message.entries.iter().map(|entry| entry.data.len() as u64).sum();
+            if byte_count > MAX_PROBE_BYTES
+                && get_progress(local, to).is_some_and(|it| it.state == ProgressState::Probe)
+            {
+                (message.entries, byte_count) = (Vec::new(), 0);
+            }
             let interval = Duration::from_millis(byte_count / APPEND_RETRY_BYTES_PER_MS);
             peer.append_retry_time =
                 local.now + interval.clamp(MIN_APPEND_RETRY_INTERVAL, MAX_APPEND_RETRY_INTERVAL);
@@ -193,26 +264,41 @@ impl Peers {
             progress.snapshot_failure();
             progress.become_probe();
             progress.pause();
+            message.commit_index = local.get_log().get_base_index();
         }
     }
 
-    /// Counts the response for the quorum check alone if raft-rs would repeat an append too early.
+    /// Counts the response for the quorum check alone if raft-rs would repeat an append too early, or
+    /// would widen a full window, whose appends may still be queued for a slow link.
     pub(crate) fn absorb_heartbeat_response(
         &mut self,
         local: &mut LocalNode,
         from: NodeIndex,
         term: Term,
     ) -> bool {
-        let is_early = local.raft.state == StateRole::Leader
-            && local.raft.term == term
-            && self.peers.get(&from).is_some_and(|peer| local.now < peer.append_retry_time);
-        match local.raft.mut_prs().get_mut(to_raft_id(from)) {
-            Some(progress) if is_early && progress.is_paused() => {
-                progress.recent_active = true;
-                true
-            }
-            _ => false,
+        let is_current = local.is_leader() && local.raft.term == term;
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| is_current) else { return false };
+        let Some(progress) = local.raft.mut_prs().get_mut(to_raft_id(from)) else { return false };
+        progress.recent_active = true;
+        if local.now < peer.append_retry_time {
+            return true;
         }
+        let (is_window_full, index) = (progress.ins.full(), progress.next_idx - 1);
+        let Some(log_term) = local.get_log().get_term(index).filter(|_| is_window_full) else {
+            return false;
+        };
+        // It arrives after the window's appends, so its rejection shows that one was lost.
+        peer.append_retry_time = local.now + MAX_APPEND_RETRY_INTERVAL;
+        local.raft.msgs.push(eraftpb::Message {
+            msg_type: MessageType::MsgAppend,
+            to: to_raft_id(from),
+            term,
+            log_term,
+            index,
+            commit: local.raft.raft_log.committed,
+            ..Default::default()
+        });
+        true
     }
 
     /// Returns false if this node does not lead or `target` is not current.

@@ -14,6 +14,9 @@ use crate::{Body, LogIndex, LogPosition, ProcessId, StoredState, Term};
 const POLL_TICKS: u64 = 2;
 /// With a lowered `required_poll_answers`, a round still waits this long for all peers.
 const INCOMPLETE_ROUND_TICKS: u64 = 40;
+/// The new term of a restarted voter would delay an election, or depose its winner. So the first
+/// round takes this long if three peers can elect a leader without this node.
+const ELECTION_WAIT_TICKS: u64 = 60;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Answer {
@@ -21,6 +24,7 @@ pub(crate) struct Answer {
     pub(crate) term: Term,
     pub(crate) last_position: LogPosition,
     pub(crate) is_corrupt: bool,
+    pub(crate) is_recovered: bool,
     pub(crate) has_chain_started: bool,
 }
 
@@ -137,7 +141,14 @@ impl Recovery {
             let answer = if self.is_corrupt {
                 Body::CorruptPollAnswer { round, term, last_position, has_chain_started }
             } else {
-                Body::PollAnswer { round, term, last_position, leads, has_chain_started }
+                Body::PollAnswer {
+                    round,
+                    term,
+                    last_position,
+                    leads,
+                    is_recovered: self.is_complete(),
+                    has_chain_started,
+                }
             };
             local.send(from, answer);
             if leads && needs_minimum {
@@ -168,13 +179,30 @@ impl Recovery {
         }
     }
 
+    /// The answers so far may precede the candidate's term, and its winner will send a minimum.
+    pub(crate) fn handle_campaigning(&mut self) {
+        if !self.has_minimum() {
+            self.start_round(BTreeMap::new());
+        }
+    }
+
+    fn awaits_election(&self) -> bool {
+        !self.has_minimum()
+            && self.previous_answers.is_empty()
+            && self.round_ticks < ELECTION_WAIT_TICKS
+            && self.answers.values().filter(|answer| answer.is_recovered).count() >= QUORUM
+    }
+
     fn finish_round_if_complete(&mut self, local: &mut LocalNode) {
         let required_count = if self.round_ticks < INCOMPLETE_ROUND_TICKS {
             VOTER_COUNT - 1
         } else {
             local.config.required_poll_answers
         };
-        if self.answers.len() < required_count || !self.has_intact_quorum(local) {
+        if self.answers.len() < required_count
+            || !self.has_intact_quorum(local)
+            || self.awaits_election()
+        {
             return;
         }
         let answers = std::mem::take(&mut self.answers);

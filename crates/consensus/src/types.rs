@@ -70,6 +70,7 @@ pub struct Config {
     /// Synced entries beyond this size leave memory, and `Action::Load` reads them back.
     pub cache_bytes: u64,
     /// Entries before the restart point are kept for lagging peers until the log has this size.
+    /// While a peer catches up, the leader adds the size of its snapshot.
     pub retained_log_bytes: u64,
     /// The least size of the entries after the restart point that causes `Event::SnapshotDue`.
     /// The threshold grows with the snapshot, so that writing snapshots has a bounded cost.

@@ -107,9 +107,19 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Returns the next payload, or `None` if the peer closed the connection between frames.
     /// Cancel-safe. After an error, [`find_protocol_error`] gives the reason to send to the peer.
     pub async fn read_frame(&mut self) -> io::Result<Option<Bytes>> {
+        self.read_frame_with_progress(|| {}).await
+    }
+
+    /// Like `read_frame`, but calls `report_progress` after each part of an incomplete frame.
+    pub async fn read_frame_with_progress(
+        &mut self,
+        mut report_progress: impl FnMut(),
+    ) -> io::Result<Option<Bytes>> {
         loop {
             if let Some(payload) = self.take_buffered_frame()? {
                 return Ok(Some(payload));
+            } else if !self.buffer.is_empty() {
+                report_progress();
             }
             if !self.receive_bytes().await? {
                 return Ok(None);

@@ -30,6 +30,8 @@ const MAX_INPUT_BATCH: usize = 64;
 
 pub(crate) enum Input {
     Message(NodeIndex, Message),
+    /// See `Consensus::handle_receiving`.
+    Receiving(NodeIndex),
     Propose(Term, Bytes),
     Forward(NodeIndex, Bytes),
     Preview(Bytes),
@@ -159,6 +161,7 @@ impl RaftThread {
                 self.transport.inputs.queued_message_count.fetch_sub(1, Ordering::Relaxed);
                 consensus.handle_message(now, from, message);
             }
+            Input::Receiving(from) => consensus.handle_receiving(now, from),
             Input::Propose(term, data) => consensus.propose(now, term, data),
             Input::Forward(to, data) => consensus.forward(to, data),
             Input::Preview(data) => consensus.send_preview(&data),

@@ -18,7 +18,8 @@ use crate::files::lock;
 /// Queued messages join one frame until it has this size.
 const FRAME_BATCH_BYTES: usize = 64 << 10;
 const QUEUE_LENGTH: usize = 1024;
-/// An append is dropped behind this many messages, because Raft repeats it anyway.
+/// An append is dropped behind this many messages, because Raft repeats it anyway. For one with
+/// entries only its own kind counts, because its loss makes the peer reject all later ones.
 const APPEND_QUEUE_LENGTH: usize = 64;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -60,9 +61,14 @@ impl Queue {
     /// Drops the repetition of an unsent append. On a slow link, such copies would accumulate
     /// faster than they leave, and delay the next entries without limit.
     pub(crate) fn push_message(&self, message: Message) {
-        if (!message.is_append() || QUEUE_LENGTH - self.sender.capacity() < APPEND_QUEUE_LENGTH)
+        let append_key = find_append_key(&message);
+        let queued_count = match append_key {
+            Some(_) => lock(&self.unsent_appends).len(),
+            None => QUEUE_LENGTH - self.sender.capacity(),
+        };
+        if (!message.is_append() || queued_count < APPEND_QUEUE_LENGTH)
             && let Ok(permit) = self.sender.try_reserve()
-            && find_append_key(&message).is_none_or(|key| lock(&self.unsent_appends).insert(key))
+            && append_key.is_none_or(|key| lock(&self.unsent_appends).insert(key))
         {
             permit.send(message);
         }

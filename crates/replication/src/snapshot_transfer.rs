@@ -110,7 +110,9 @@ impl Transport {
     ) -> io::Result<(WrittenSnapshot, SnapshotReader)> {
         let runtime = &self.bulk_runtime;
         let mut connection = runtime.block_on(self.connect(from, lane))?;
-        let mut receive_frame = || runtime.block_on(read_frame(&mut connection.reader));
+        let mut report_progress = self.create_progress_reporter(from);
+        let mut receive_frame =
+            || runtime.block_on(read_frame(&mut connection.reader, &mut report_progress));
         let position: LogPosition = decode_value(&receive_frame()?).map_err(io::Error::other)?;
         let snapshot = self.snapshots.write(position, |output| {
             loop {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use leasehold_consensus::{Message, Routes, SnapshotKind};
@@ -30,6 +30,7 @@ use crate::snapshot::SnapshotStore;
 const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Lane {
@@ -61,7 +62,7 @@ impl Connection {
     }
 
     async fn read_hello(&mut self) -> io::Result<Bytes> {
-        timeout(Lane::Control.get_timeout(), read_frame(&mut self.reader)).await?
+        timeout(Lane::Control.get_timeout(), read_frame(&mut self.reader, || {})).await?
     }
 
     /// From now on only silence times out: a large frame on a slow link can take any time.
@@ -73,8 +74,10 @@ impl Connection {
 
 pub(crate) async fn read_frame(
     reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    report_progress: impl FnMut(),
 ) -> io::Result<Bytes> {
-    reader.read_frame().await?.ok_or_else(|| io::Error::other("the peer closed the connection"))
+    let frame = reader.read_frame_with_progress(report_progress).await?;
+    frame.ok_or_else(|| io::Error::other("the peer closed the connection"))
 }
 
 pub(crate) struct Transport {
@@ -97,6 +100,18 @@ impl Transport {
         let lane = if message.is_bulk() { Lane::Bulk } else { Lane::Control };
         if let Some(queue) = lock(&self.routes).find_connection(&(to, lane)) {
             queue.push_message(message);
+        }
+    }
+
+    /// Returns the callback for the parts of one transfer. A short transfer is never reported.
+    pub(crate) fn create_progress_reporter(&self, peer: NodeIndex) -> impl FnMut() {
+        let mut last_time = None;
+        move || {
+            let now = Instant::now();
+            if now - *last_time.get_or_insert(now) >= PROGRESS_INTERVAL {
+                last_time = Some(now);
+                self.inputs.send(Input::Receiving(peer));
+            }
         }
     }
 
@@ -236,7 +251,7 @@ impl Transport {
         queue: &Queue,
     ) -> io::Result<std::convert::Infallible> {
         loop {
-            let frame = read_frame(reader).await?;
+            let frame = read_frame(reader, self.create_progress_reporter(peer)).await?;
             lock(&self.routes).record_frame(&(peer, lane), queue);
             for message in decode_messages(&frame) {
                 self.inputs.send_message(peer, message.map_err(io::Error::other)?);

@@ -1,17 +1,17 @@
-//! Five voters on a virtual clock, with instant disks and messages.
+//! Five voters on a virtual clock, whose disks and messages are instant by default.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    Action, AgreedDigest, Config, Consensus, Event, LogIndex, MemoryDisk, Message, ReadId, Role,
-    Term,
+    Action, AgreedDigest, Config, Consensus, Event, LogIndex, LogWrite, MemoryDisk, Message,
+    ReadId, Role, Term,
 };
 use leasehold_protocol::{NodeIndex, StateHash, Time};
 
 pub const ALL: [NodeIndex; 5] = [0, 1, 2, 3, 4];
-const STEP: Duration = Duration::from_millis(5);
+pub const STEP: Duration = Duration::from_millis(5);
 
 /// The sender, the receiver and the message.
 pub type Envelope = (NodeIndex, NodeIndex, Message);
@@ -33,6 +33,9 @@ pub struct Node {
     pub is_disk_stalled: bool,
     pub is_digest_file_stalled: bool,
     pub is_application_stalled: bool,
+    pub sync_duration: Duration,
+    /// With the time at which each is synced.
+    unsynced_writes: VecDeque<(Time, LogWrite)>,
 }
 
 #[derive(Default)]
@@ -43,7 +46,11 @@ pub struct Cluster {
     pub isolated: Vec<NodeIndex>,
     pub is_lost: Option<LossFilter>,
     pub in_flight: VecDeque<Envelope>,
+    pub message_delay: Duration,
+    /// With the time at which each arrives.
+    delayed: VecDeque<(Time, Envelope)>,
     pub delivered: Vec<Envelope>,
+    pub retained_log_bytes: Option<u64>,
     pub required_poll_answers: Option<usize>,
     /// Applies to the nodes that start afterwards.
     pub has_chain_started: bool,
@@ -82,6 +89,7 @@ impl Cluster {
         let mut config = Config::new(node, self.process_count);
         config.required_poll_answers =
             self.required_poll_answers.unwrap_or(config.required_poll_answers);
+        config.retained_log_bytes = self.retained_log_bytes.unwrap_or(config.retained_log_bytes);
         config.has_chain_started = self.has_chain_started;
         config.recorded_digests = self.get_node(node).recorded_digests.clone();
         let stored = self.get_node(node).disk.get_stored_state();
@@ -152,13 +160,19 @@ impl Cluster {
         for node in self.nodes.keys().copied().collect::<Vec<_>>() {
             self.call_node(node, |consensus| consensus.handle_timeout(now));
         }
-        while let Some(envelope @ (from, to, _)) = self.in_flight.pop_front() {
+        while let Some(envelope @ (from, to, _)) = self.pop_arrived_message() {
             if self.isolated.contains(&from) == self.isolated.contains(&to)
                 && !self.is_lost.as_mut().is_some_and(|is_lost| is_lost(&envelope))
             {
                 self.deliver_message(envelope);
             }
         }
+    }
+
+    fn pop_arrived_message(&mut self) -> Option<Envelope> {
+        let arrival_time = self.now + self.message_delay;
+        self.delayed.extend(self.in_flight.drain(..).map(|envelope| (arrival_time, envelope)));
+        self.delayed.pop_front_if(|(time, _)| *time <= self.now).map(|(_, envelope)| envelope)
     }
 
     pub fn deliver_message(&mut self, (from, to, message): Envelope) {
@@ -171,9 +185,16 @@ impl Cluster {
         let Some(node) = self.nodes.get_mut(&index) else { return };
         let Some(consensus) = &mut node.consensus else { return };
         call(consensus);
+        while let Some((_, write)) = node.unsynced_writes.pop_front_if(|it| it.0 <= self.now) {
+            node.disk.apply_write(&write);
+            consensus.handle_persisted(self.now, write.id);
+        }
         while let Some(action) = consensus.poll_action() {
             match action {
                 Action::Send { to, message } => self.in_flight.push_back((index, to, message)),
+                Action::Write(write) if !node.sync_duration.is_zero() => {
+                    node.unsynced_writes.push_back((self.now + node.sync_duration, write));
+                }
                 Action::Write(write) if !node.is_disk_stalled => {
                     node.disk.apply_write(&write);
                     consensus.handle_persisted(self.now, write.id);

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod fixture;
+mod slow_environment;
 mod unreliable_network;
 
 use std::time::Duration;
@@ -225,6 +226,7 @@ fn peer_that_restarts_between_rounds_invalidates_them() {
                 term: 7,
                 last_position: Default::default(),
                 leads: false,
+                is_recovered: false,
                 has_chain_started: false,
             };
             let message =
