@@ -227,9 +227,14 @@ impl Agreement {
         if !self.is_diverged || local.now < self.next_fetch_time {
             return None;
         }
+        Some(self.choose_state_source(local, local.config.node.into()))
+    }
+
+    /// Returns the other voters in turn, starting from `offset`.
+    pub(crate) fn choose_state_source(&mut self, local: &LocalNode, offset: u64) -> NodeIndex {
         self.fetch_count += 1;
         let voters: Vec<_> = local.list_other_voters().collect();
-        Some(voters[(self.fetch_count + usize::from(local.config.node)) % voters.len()])
+        voters[(offset as usize).wrapping_add(self.fetch_count) % voters.len()]
     }
 
     pub(crate) fn record_failed_fetch(&mut self, local: &LocalNode) {

@@ -291,7 +291,7 @@ impl Consensus {
             RaftKind::SnapshotOffer => {
                 let is_needed = self.needs_snapshot(position);
                 if is_needed && !self.is_fetching_snapshot {
-                    self.fetch_snapshot(from, SnapshotKind::RestartPoint);
+                    self.fetch_offered_snapshot(from);
                 }
                 !is_needed
             }
@@ -344,6 +344,17 @@ impl Consensus {
         entries.into_iter().for_each(|entry| self.local.raft.mut_store().insert_cached(entry));
         resume_appends(&mut self.local);
         self.emit_actions();
+    }
+
+    fn fetch_offered_snapshot(&mut self, leader: NodeIndex) {
+        if self.local.config.avoids_leader_snapshot {
+            // An invalid state ends the process, so the next one begins with a random voter.
+            let from =
+                self.agreement.choose_state_source(&self.local, self.local.config.process_id);
+            self.fetch_snapshot(from, SnapshotKind::AgreedState);
+        } else {
+            self.fetch_snapshot(leader, SnapshotKind::RestartPoint);
+        }
     }
 
     fn fetch_snapshot(&mut self, from: NodeIndex, kind: SnapshotKind) {

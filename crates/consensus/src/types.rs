@@ -65,6 +65,8 @@ pub struct Config {
     pub required_poll_answers: usize,
     /// Something outside the log shows that an entry has committed. Corruption alone does not.
     pub has_chain_started: bool,
+    /// A snapshot offer is answered by fetching the agreed state, from the voters in turn.
+    pub avoids_leader_snapshot: bool,
     /// What an earlier process stored for `Action::RecordDigests`.
     pub recorded_digests: Vec<AgreedDigest>,
     /// Synced entries beyond this size leave memory, and `Action::Load` reads them back.
@@ -85,6 +87,7 @@ impl Config {
             required_poll_answers: VOTER_COUNT - 1,
             cache_bytes: 64 << 20,
             has_chain_started: false,
+            avoids_leader_snapshot: false,
             recorded_digests: Vec::new(),
             retained_log_bytes: 1 << 30,
             min_snapshot_interval_bytes: 256 << 20,

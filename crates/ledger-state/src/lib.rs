@@ -38,4 +38,5 @@ pub use genesis::check_import;
 pub use listing::Listing;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;
+pub use snapshot::is_corrupt_snapshot;
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};

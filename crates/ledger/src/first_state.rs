@@ -10,6 +10,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_config::{GenesisFile, LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
 use leasehold_protocol::StateHash;
+use leasehold_replication::is_unreadable_data;
 
 const FORMAT_VERSION: u32 = 2;
 
@@ -39,7 +40,9 @@ pub(crate) fn read_first_state_hash(
 
 fn read_hash(path: &Path, min_version: u32) -> Result<Option<StateHash>> {
     let contents = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_unreadable_data(&error) => {
+            Vec::new()
+        }
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };
     let text = String::from_utf8_lossy(&contents);
@@ -48,14 +51,17 @@ fn read_hash(path: &Path, min_version: u32) -> Result<Option<StateHash>> {
         return write_hash(path, hash).map(|()| Some(hash));
     }
     let version = text.split_once(' ').and_then(|(field, _)| field.parse::<u32>().ok());
-    if let Some(version) = version.filter(|&version| version > FORMAT_VERSION) {
+    let hash = text.split(' ').nth(1).and_then(|field| field.parse().ok());
+    // The checksum omits the version, so a later version must change the rest of the line too.
+    if let Some(version) = version.filter(|&version| version > FORMAT_VERSION)
+        && hash.is_none_or(|hash| text != encode_hash(version, hash))
+    {
         bail!(
             "{} has format version {version}, and this program reads {FORMAT_VERSION}: run the \
              release that wrote it, or delete the file if it is corrupt",
             path.display()
         );
     }
-    let hash = text.split(' ').nth(1).and_then(|field| field.parse().ok());
     Ok(hash.filter(|&hash| {
         (min_version..=FORMAT_VERSION).any(|version| text == encode_hash(version, hash))
     }))
@@ -103,9 +109,7 @@ mod tests {
             let mut corrupt = contents.clone();
             corrupt[bit / 8] ^= 1 << (bit % 8);
             fs::write(file.path(), corrupt).unwrap();
-            // A flip in the first byte can give a later version, which is refused.
-            let result = read_hash(file.path(), 1);
-            assert!(matches!(result, Ok(None)) || (bit < 8 && result.is_err()), "bit {bit}");
+            assert!(matches!(read_hash(file.path(), 1), Ok(None)), "bit {bit}");
         }
     }
 

@@ -10,7 +10,7 @@ use anyhow::Context;
 use leasehold_config::{GenesisFile, LedgerConfig};
 use leasehold_consensus::LogPosition;
 use leasehold_ledger_core::Sequencer;
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{State, is_corrupt_snapshot};
 use leasehold_protocol::StateHash;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_replication::{Replication, ReplicationConfig, SnapshotReader, Storage};
@@ -35,6 +35,8 @@ use crate::validator::{Validator, run_validator};
 
 /// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
 const DESCRIPTORS_PER_CONNECTION: usize = 3;
+/// Three connections for each of 255 replicas.
+const PEER_DESCRIPTORS: usize = 3 * 255;
 const INPUT_QUEUE_LENGTH: usize = 8;
 /// Holds the requests that arrive while the sequencer executes one block.
 const COMMAND_QUEUE_LENGTH: usize = 16_384;
@@ -49,9 +51,12 @@ pub fn run_ledger(
     mut config: LedgerConfig,
     required_poll_answers: Option<usize>,
 ) -> anyhow::Result<()> {
-    config.limits = config.limits.fit_open_file_limit(DESCRIPTORS_PER_CONNECTION);
+    config.limits = config
+        .limits
+        .fit_open_file_limit_with_reserve(DESCRIPTORS_PER_CONNECTION, PEER_DESCRIPTORS);
     let genesis = config.load_genesis()?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    let had_snapshot = snapshot.is_some();
     let (position, state, first_state_hash) =
         load_checked_state(&config, &genesis, &mut storage, snapshot)?;
     let has_chain_started = config.get_start_marker_path(genesis.chain_id).try_exists()?;
@@ -80,6 +85,8 @@ pub fn run_ledger(
     replication_config.first_state_hash = first_state_hash;
     replication_config.consensus.has_chain_started = has_chain_started;
     replication_config.consensus.recorded_digests = recorded_digests;
+    // The rejected snapshot may be a copy of the leader's.
+    replication_config.consensus.avoids_leader_snapshot = had_snapshot && position.index == 0;
     if let Some(answer_count) = required_poll_answers {
         tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
         replication_config.consensus.required_poll_answers = answer_count;
@@ -167,7 +174,14 @@ pub(crate) fn load_checked_state(
         }
     }
     let start_time = Instant::now();
+    let has_snapshot = snapshot.is_some();
     let (position, state) = match load_state(genesis, snapshot) {
+        // Its file's checksums are valid if the state was wrong when it was written.
+        Err(error) if has_snapshot && error.downcast_ref().is_some_and(is_corrupt_snapshot) => {
+            tracing::error!("{error:#}");
+            storage.quarantine_snapshot()?;
+            load_state(genesis, None)?
+        }
         Err(_) if storage.quarantine_corrupt_snapshot()? => load_state(genesis, None)?,
         result => result?,
     };
@@ -181,13 +195,19 @@ pub(crate) fn load_checked_state(
     Ok((position, state, first_state_hash))
 }
 
+/// Also verifies the file's end, which the state does not need but a transfer to a peer does.
+fn read_whole_snapshot(mut snapshot: SnapshotReader) -> io::Result<State> {
+    let state = State::read_snapshot(&mut snapshot)?;
+    io::copy(&mut snapshot, &mut io::sink()).map(|_| state)
+}
+
 fn load_state(
     genesis: &GenesisFile,
     snapshot: Option<SnapshotReader>,
 ) -> anyhow::Result<(LogPosition, State)> {
     let position = snapshot.as_ref().map(SnapshotReader::get_position).unwrap_or_default();
     let state = match snapshot {
-        Some(snapshot) => State::read_snapshot(snapshot).context("cannot load the snapshot")?,
+        Some(snapshot) => read_whole_snapshot(snapshot).context("cannot load the snapshot")?,
         None if let Some(backup) = &genesis.backup => {
             let state = State::read_snapshot(BufReader::new(backup.open()?));
             let mut state = state.context("cannot load the backup")?;

@@ -10,7 +10,7 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 /// File descriptors that clients cannot take: for the log, snapshots and links to other nodes.
 const RESERVED_DESCRIPTORS: usize = 512;
 /// For the listener between ledger nodes, which anyone can fill with unfinished handshakes. It
-/// takes half of the reserve, and a peer needs three connections at most.
+/// takes half of the reserve. A connection counts only until its peer has identified itself.
 pub const PEER_LIMITS: ListenerLimits =
     ListenerLimits { max_connections: RESERVED_DESCRIPTORS / 2, max_connections_per_host: 128 };
 
@@ -32,12 +32,21 @@ impl ListenerLimits {
     /// Lowers `max_connections` until `listener_count` full listeners fit the process's limit on
     /// open files. Otherwise clients could cause `EMFILE` for a log segment or a link to a voter.
     pub fn fit_open_file_limit(self, listener_count: usize) -> Self {
+        self.fit_open_file_limit_with_reserve(listener_count, 0)
+    }
+
+    /// Also leaves `reserved_count` more descriptors, up to a quarter of the limit.
+    pub fn fit_open_file_limit_with_reserve(
+        self,
+        listener_count: usize,
+        reserved_count: usize,
+    ) -> Self {
         #[cfg(unix)]
         let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
         #[cfg(not(unix))]
         let limit = None::<u64>;
         let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
-        self.fit_descriptors(listener_count, limit)
+        self.fit_descriptors(listener_count, limit - reserved_count.min(limit / 4))
     }
 
     fn fit_descriptors(self, listener_count: usize, open_file_limit: usize) -> Self {

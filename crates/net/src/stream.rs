@@ -20,7 +20,7 @@ use crate::socket::SignalFreeSocket;
 pub struct Stream {
     transport: Transport,
     /// Counts an accepted connection against its listener's limits until the stream is dropped.
-    _permit: Option<ConnectionPermit>,
+    permit: Option<ConnectionPermit>,
     /// Once it completes, reading fails.
     eviction: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
 }
@@ -30,7 +30,12 @@ pub(crate) type Transport = Either<SignalFreeSocket, Box<TlsStream<SignalFreeSoc
 impl Stream {
     pub(crate) fn new(transport: Transport, permit: Option<ConnectionPermit>) -> Self {
         let eviction = permit.as_ref().map(|permit| Box::pin(permit.wait_for_eviction()));
-        Self { transport, _permit: permit, eviction }
+        Self { transport, permit, eviction }
+    }
+
+    /// Once the permit is dropped, the connection counts against no limit and is never evicted.
+    pub fn take_permit(&mut self) -> Option<ConnectionPermit> {
+        self.permit.take()
     }
 
     /// Makes closing the stream reset it, so that neither end keeps sending what is buffered.

@@ -63,8 +63,22 @@ pub(crate) fn get_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] 
 pub(crate) fn read_if_complete(input: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
     match input.read_exact(buffer) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        result => result.map(|()| true),
+        result => result.map(|()| true).map_err(classify_read_error),
     }
+}
+
+/// Whether a read failed because of a bad sector, or of a checksum of the file system.
+pub fn is_unreadable_data(error: &io::Error) -> bool {
+    #[cfg(target_os = "linux")]
+    if error.raw_os_error() == Some(libc::EUCLEAN) {
+        return true;
+    }
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
+}
+
+/// Unreadable data counts as corrupt, since each start would fail at it again.
+pub(crate) fn classify_read_error(error: io::Error) -> io::Error {
+    if is_unreadable_data(&error) { describe_corruption(error) } else { error }
 }
 
 pub(crate) trait PathContext<T> {

@@ -15,6 +15,7 @@ mod snapshot_transfer;
 mod storage;
 mod transport;
 
+pub use files::is_unreadable_data;
 pub use replication::{
     AgreedState, Application, DigestWriter, Replication, ReplicationConfig, StateSource,
     Unavailable,

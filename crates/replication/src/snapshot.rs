@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use leasehold_consensus::{LogPosition, SnapshotMetadata};
 use leasehold_protocol::ChainId;
@@ -22,6 +24,8 @@ const PENDING_EXTENSION: &str = "pending";
 pub(crate) struct SnapshotStore {
     directory: PathBuf,
     chain_id: ChainId,
+    /// This process has opened or installed the restart point, so its absence is a loss.
+    has_restart_point: Arc<AtomicBool>,
 }
 
 impl SnapshotStore {
@@ -33,7 +37,7 @@ impl SnapshotStore {
                 fs::remove_file(&path).with_path(&path)?;
             }
         }
-        Ok(Self { directory: directory.to_owned(), chain_id })
+        Ok(Self { directory: directory.to_owned(), chain_id, has_restart_point: Arc::default() })
     }
 
     pub(crate) fn get_restart_path(&self) -> PathBuf {
@@ -41,10 +45,21 @@ impl SnapshotStore {
     }
 
     pub(crate) fn open_restart_point(&self) -> io::Result<Option<SnapshotReader>> {
+        let is_expected = self.has_restart_point.load(Ordering::Acquire);
         match self.open_file(&self.get_restart_path()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            Err(error) if is_expected => Err(describe_corruption(error)),
+            Err(_) => Ok(None),
+            Ok(reader) => {
+                self.has_restart_point.store(true, Ordering::Release);
+                Ok(Some(reader))
+            }
         }
+    }
+
+    /// Follows the move of the restart point to the quarantine.
+    pub(crate) fn forget_restart_point(&self) {
+        self.has_restart_point.store(false, Ordering::Release);
     }
 
     pub(crate) fn open_file(&self, path: &Path) -> io::Result<SnapshotReader> {
@@ -91,6 +106,7 @@ impl SnapshotStore {
         let replaced_file = File::open(&path).ok();
         fs::rename(&snapshot.path, &path).with_path(&snapshot.path)?;
         sync_directory(&self.directory)?;
+        self.has_restart_point.store(true, Ordering::Release);
         close_in_background(replaced_file);
         Ok(())
     }

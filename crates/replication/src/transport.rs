@@ -192,8 +192,8 @@ impl Transport {
         }
     }
 
-    async fn serve_peer(self: Arc<Self>, stream: Stream) -> io::Result<()> {
-        let certificate = stream.get_peer_certificate();
+    async fn serve_peer(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
+        let (certificate, permit) = (stream.get_peer_certificate(), stream.take_permit());
         let mut connection = Connection::new(stream);
         let frame = connection.read_hello().await?;
         let hello = self.create_hello(Lane::Control);
@@ -205,6 +205,8 @@ impl Transport {
             NodeIdentity::Ledger(node).check_certificate(certificate)?;
         }
         hello.check_peer(&peer)?;
+        // Otherwise replicas could fill the listener, or their host's share, and lock voters out.
+        drop(permit);
         connection.complete_handshake(lane);
         if let Lane::Snapshot(kind) = lane {
             let runtime = self.bulk_runtime.clone();

@@ -193,6 +193,42 @@ fn refetches_a_corrupted_log_and_snapshot() {
     });
 }
 
+/// Inverts a bit of the state hash in the first frame, and computes both of its checksums again.
+fn invert_snapshot_hash(bytes: &mut [u8]) {
+    const CHUNK_OFFSET: usize = 48;
+    const PAYLOAD_OFFSET: usize = CHUNK_OFFSET + 20;
+    let read_length =
+        |offset: usize| u32::from_le_bytes(*bytes[offset..].first_chunk().unwrap()) as usize;
+    let chunk_end = CHUNK_OFFSET + read_length(CHUNK_OFFSET - 8);
+    let payload_end = PAYLOAD_OFFSET + read_length(PAYLOAD_OFFSET - 12);
+    bytes[payload_end - 1] ^= 1;
+    let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[PAYLOAD_OFFSET..payload_end]);
+    bytes[PAYLOAD_OFFSET - 8..PAYLOAD_OFFSET].copy_from_slice(&checksum.to_le_bytes());
+    let checksum = crc32fast::hash(&[&[0; 4], &bytes[CHUNK_OFFSET..chunk_end]].concat());
+    bytes[CHUNK_OFFSET - 4..CHUNK_OFFSET].copy_from_slice(&checksum.to_le_bytes());
+}
+
+#[test]
+fn refetches_a_snapshot_with_a_cut_end_or_a_wrong_state_hash() {
+    run_system(snapshot_often, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        let corruptions: [fn(&mut Vec<u8>); 2] =
+            [|bytes| _ = bytes.pop(), |bytes| invert_snapshot_hash(bytes)];
+        for (node, corrupt_snapshot) in system.list_ledgers().zip(corruptions) {
+            let find_snapshot = async || Ok(list_files(system, node, "snapshot")?.pop());
+            let path = wait_until("a snapshot", find_snapshot).await?;
+            system.kill_node(node)?;
+            let mut bytes = fs::read(&path)?;
+            corrupt_snapshot(&mut bytes);
+            fs::write(&path, &bytes)?;
+            system.restart_node(node)?;
+            system.wait_until_serving(node, TIMEOUT)?;
+            assert!(fs::read(path.with_file_name("damaged"))? == bytes);
+        }
+        matches.stop_without_reverts().await
+    });
+}
+
 #[test]
 fn waits_for_an_operator_when_three_snapshots_are_corrupted() {
     run_system(snapshot_often, async |system| {

@@ -164,3 +164,22 @@ fn two_leaders_in_a_dispute_do_not_hand_over_only_to_each_other() {
     cluster.run_for_seconds(8);
     assert!(matches!(get_agreed(&mut cluster, second), (agreed_index, 0) if agreed_index > index));
 }
+
+#[test]
+fn voter_that_has_rejected_a_snapshot_asks_another_voter_after_each_start() {
+    let mut cluster = Cluster::default();
+    cluster.retained_log_bytes = Some(0);
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    let [leader, follower, ..] = cluster.sort_voters();
+    cluster.run_for_seconds(1);
+    let position = cluster.get_node(leader).agreed.unwrap().position;
+    cluster.get_consensus(leader).set_restart_point(SnapshotMetadata { position, byte_count: 0 });
+    cluster.avoids_leader_snapshot = true;
+    let mut sources = std::collections::BTreeSet::new();
+    for _ in 0..4 {
+        cluster.corrupt_node(follower);
+        cluster.run_for_seconds(1);
+        sources.insert(cluster.get_node(follower).fetch_sources[0]);
+    }
+    assert_eq!(sources.len(), 4);
+}

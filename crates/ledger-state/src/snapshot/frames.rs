@@ -9,6 +9,7 @@ use std::io::{self, Read, Write};
 use leasehold_protocol::Error;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub const CHECKSUM_MISMATCH: &str = "a snapshot frame does not match its checksum";
 use super::to_io_error;
 use crate::parallel::PendingMap;
 
@@ -30,7 +31,7 @@ impl Frame {
             Some((&section, rest)) if xxh3_64(&self.payload) == self.checksum => {
                 Ok((section, rest))
             }
-            _ => Err(Error::Malformed("a snapshot frame does not match its checksum".to_owned())),
+            _ => Err(Error::Malformed(CHECKSUM_MISMATCH.to_owned())),
         }
     }
 }

@@ -162,8 +162,33 @@ fn check_hash(hash: StateHash, expected_hash: StateHash) -> io::Result<()> {
     if hash == expected_hash {
         return Ok(());
     }
-    Err(to_io_error(format!("the snapshot's contents have state hash {hash}, not {expected_hash}")))
+    Err(to_io_error(HashMismatch { hash, expected_hash }))
 }
+
+/// Whether an error of `State::read_snapshot` shows that the bytes are wrong. Another one may be
+/// that of a snapshot from a later release.
+pub fn is_corrupt_snapshot(error: &io::Error) -> bool {
+    let is_mismatch = |cause: &(dyn std::error::Error + Send + Sync + 'static)| {
+        cause.is::<HashMismatch>()
+            || matches!(cause.downcast_ref(), Some(Error::Malformed(it)) if it == frames::CHECKSUM_MISMATCH)
+    };
+    error.kind() == io::ErrorKind::UnexpectedEof || error.get_ref().is_some_and(is_mismatch)
+}
+
+#[derive(Debug)]
+struct HashMismatch {
+    hash: StateHash,
+    expected_hash: StateHash,
+}
+
+impl std::fmt::Display for HashMismatch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { hash, expected_hash } = self;
+        write!(formatter, "the snapshot's contents have state hash {hash}, not {expected_hash}")
+    }
+}
+
+impl std::error::Error for HashMismatch {}
 
 impl Pages {
     fn decode(section: u8, map_count: usize, input: &[u8]) -> Result<Self, Error> {

@@ -11,7 +11,10 @@ use leasehold_consensus::{HardState, LogPosition, SnapshotMetadata};
 use leasehold_protocol::{ChainId, NodeIndex};
 
 use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage, SyncMark};
-use crate::files::{HEADER_BYTES, PathContext, is_corruption, lock, read_header, sync_directory};
+use crate::files::{
+    HEADER_BYTES, PathContext, classify_read_error, is_corruption, lock, read_header,
+    sync_directory,
+};
 use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path, parse_segment_number};
 use crate::snapshot::{SnapshotReader, SnapshotStore};
 
@@ -93,8 +96,9 @@ impl Storage {
         }
     }
 
-    /// The log is of no use without the snapshot that it continues.
-    fn quarantine_snapshot(&mut self) -> io::Result<()> {
+    /// Empties the data directory, because the log is of no use without the snapshot that it continues.
+    pub fn quarantine_snapshot(&mut self) -> io::Result<()> {
+        self.snapshots.forget_restart_point();
         let path = self.snapshots.get_restart_path();
         self.restart_point = SnapshotMetadata::default();
         let mut paths = vec![path.clone()];
@@ -133,10 +137,13 @@ impl Storage {
         for &number in &numbers {
             let path = get_segment_path(&self.directory, number);
             let is_last = numbers.last() == Some(&number);
-            if self.segments.back().is_some_and(|previous| previous.number + 1 != number)
-                || !self.replay_segment(number, &path, is_last).with_path(&path)?
-            {
+            if self.segments.back().is_some_and(|previous| previous.number + 1 != number) {
                 return Ok(Some(path));
+            }
+            match self.replay_segment(number, &path, is_last).with_path(&path) {
+                Ok(true) => {}
+                Err(error) if !is_corruption(&error) => return Err(error),
+                Ok(false) | Err(_) => return Ok(Some(path)),
             }
         }
         Ok(None)
@@ -221,7 +228,7 @@ fn rewrite_tail(path: &Path, offset: u64) -> io::Result<()> {
     let mut file = File::options().read(true).write(true).open(path)?;
     let mut tail = Vec::new();
     file.seek(SeekFrom::Start(offset))?;
-    file.read_to_end(&mut tail)?;
+    file.read_to_end(&mut tail).map_err(classify_read_error)?;
     file.write_all_at(&tail, offset)?;
     file.sync_data()
 }

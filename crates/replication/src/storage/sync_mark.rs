@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use leasehold_protocol::ChainId;
 
-use crate::files::{HEADER_BYTES, PathContext, encode_header, read_header};
+use crate::files::{HEADER_BYTES, PathContext, encode_header, is_corruption, read_header};
 
 const SYNC_MARK_NAME: &str = "sync-mark";
 const SYNC_MARK_MAGIC: [u8; 8] = *b"LSHD-SYN";
@@ -36,7 +36,10 @@ impl SyncMark {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let file = file.with_path(&path)?;
         // An intact mark of another version or chain is an error, and so is never overwritten.
-        read_header(&mut &file, SYNC_MARK_MAGIC, chain_id).with_path(&path)?;
+        match read_header(&mut &file, SYNC_MARK_MAGIC, chain_id) {
+            Err(error) if is_corruption(&error) => file.set_len(0).with_path(&path)?,
+            result => _ = result.with_path(&path)?,
+        }
         let (sync_requests, requests) = mpsc::channel();
         let thread_file = file.try_clone()?;
         thread::Builder::new().name("sync-mark".to_owned()).spawn(move || {

@@ -185,6 +185,28 @@ fn missing_snapshot_is_corruption_and_a_torn_segment_is_not() {
     assert!(open_storage(directory.path()).get_stored_state().is_corrupt);
 }
 
+#[test]
+fn snapshot_that_a_running_node_has_lost_is_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut storage = open_storage(directory.path());
+    append_entries(&mut storage, 1, 1..=2);
+    assert!(storage.snapshots.open_restart_point().unwrap().is_none());
+    install_snapshot(&mut storage, LogPosition { term: 1, index: 1 }, LogWrite::default());
+    fs::remove_file(directory.path().join("snapshot")).unwrap();
+    assert!(crate::files::is_corruption(&storage.snapshots.open_restart_point().err().unwrap()));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn unreadable_snapshot_is_moved_to_the_quarantine() {
+    let directory = tempfile::tempdir().unwrap();
+    append_entries(&mut open_storage(directory.path()), 1, 1..=2);
+    // Address 0 is not mapped, so the first read fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", directory.path().join("snapshot")).unwrap();
+    assert!(open_storage(directory.path()).has_lost_data());
+    assert!(directory.path().join("damaged").is_symlink());
+}
+
 /// Returns the only segment, with 5 synced entries and 5 unsynced ones, and its synced length.
 fn write_partly_synced_log(directory: &Path) -> (PathBuf, usize) {
     let (mut storage, _) = Storage::open(directory, CHAIN_ID, 0).unwrap();
