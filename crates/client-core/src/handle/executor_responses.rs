@@ -312,6 +312,14 @@ impl Handle {
             self.slot.cancel_attempt();
         }
         let next = match error {
+            // The channel that this one replaces may still count toward the limit on observers.
+            TooLarge { .. }
+                if !was_open
+                    && matches!(self.startup, Startup::Complete(_))
+                    && self.admission.get_close_reason().is_none() =>
+            {
+                Channel::Closed { reopen_at: add_jitter(environment, REOPEN_DELAY) }
+            }
             Displaced | Unauthorized(_) | Malformed(_) | Invalid(_) | TooLarge { .. } => {
                 if was_open {
                     // Answers are in order, so the executor ignored whatever it did not answer.

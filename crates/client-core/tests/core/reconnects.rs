@@ -34,6 +34,19 @@ fn repeats_a_checkpoint_request_until_its_transactions_commit() {
 }
 
 #[test]
+fn reopens_a_channel_that_a_limit_refused_after_a_reconnect() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.disconnect_executor();
+    let channel = take_opens(&mut fixture)[0].channel;
+    let error = Error::TooLarge { subject: String::new(), size: 769, limit: 768 };
+    let reason = Box::new(CloseReason::Error(error));
+    fixture.send_from_executor(ExecutorResponse::Closed { channel, reason });
+    fixture.advance_time(2 * BLOCK_TIME);
+    assert_eq!(grant_opens(&mut fixture, Sequence(0)), 1);
+    assert_eq!(take_outcomes(&mut fixture), [""; 0]);
+}
+
+#[test]
 fn reports_the_outcomes_of_a_holder_whose_token_ended_while_it_was_disconnected() {
     let (mut fixture, _) = open_handles(1, 2, false);
     fixture.disconnect_executor();

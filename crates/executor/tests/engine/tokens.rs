@@ -216,6 +216,29 @@ fn limits_the_snapshots_of_a_token_across_opens_and_reads() {
 }
 
 #[test]
+fn replaces_only_the_silent_observers_of_the_same_token_at_the_limit() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let create_observer_open = |slot| {
+        let token = create_player_open(assignment, slot, create_scope(0)).token;
+        Open { token, writer: None, ..create_open(assignment) }
+    };
+    let [live, silent, _, _, other] =
+        [1, 1, 1, 1, 2].map(|slot| fixture.open_channel(create_observer_open(slot)).unwrap().0);
+    let result = fixture.open_channel(create_observer_open(1));
+    assert!(matches!(result, Err(Error::TooLarge { .. })));
+    fixture.run_blocks(8);
+    fixture.send_requests(live.connection, &[ExecutorRequest::Ping]);
+    let opens = (0..4).take_while(|_| fixture.open_channel(create_observer_open(1)).is_ok());
+    assert_eq!(opens.count(), 3);
+    assert!(matches!(fixture.expect_close(&silent), CloseReason::Error(Error::Overloaded { .. })));
+    for observer in [live, other] {
+        let responses = fixture.receive_responses(observer.connection);
+        assert!(responses.iter().all(|response| find_close_reason(response).is_none()));
+    }
+}
+
+#[test]
 fn keeps_observer_channels_for_the_owner_and_other_tokens() {
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);

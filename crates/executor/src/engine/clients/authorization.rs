@@ -153,6 +153,10 @@ impl Authorization {
         Err(Error::Unauthorized(problem))
     }
 
+    pub fn has_same_holder(&self, other: &Self) -> bool {
+        self.get_holder() == other.get_holder()
+    }
+
     /// Checks that the delegation has room for one more channel without a slot, beside
     /// `observers`. No token can take the room of the owner or of another token.
     pub fn check_observer_count<'a>(

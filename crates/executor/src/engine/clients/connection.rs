@@ -131,6 +131,7 @@ pub(in crate::engine) struct Connection {
     /// The last input. `None` before the first `Ping`, which shows that the client hears us.
     pub contact_time: Option<Time>,
     pub ping_time: Time,
+    pub input_time: Time,
     pub timing: OutputTiming,
 }
 
@@ -160,6 +161,7 @@ impl Connection {
     pub fn record_input(&mut self, byte_count: usize, now: Time) {
         self.received_bytes += byte_count as u64;
         self.read_work_bytes = 0;
+        self.input_time = now;
         self.contact_time = self.contact_time.map(|_| now);
     }
 

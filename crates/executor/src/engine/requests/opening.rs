@@ -1,5 +1,7 @@
 //! Handles one `Open`: finds its delegation, checks its token, and claims its slot.
 
+use std::time::Duration;
+
 use leasehold_machine::SlotPosition;
 use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{
@@ -22,6 +24,8 @@ const MAX_DEFERRED_BYTES: usize = 2 * 1024 * 1024;
 const OPEN_BYTES: usize = 512;
 /// The same for matching one key against one rule of a token.
 const RULE_KEY_BYTES: usize = 16;
+/// A client pings about once a second, and replaces a stalled connection only after 1.25 s.
+const OBSERVER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(in crate::engine) struct Opening<'a> {
     pub connection: ConnectionId,
@@ -128,8 +132,7 @@ impl Opening<'_> {
         let connection = &mut connections[self.connection];
         let verified = tokens.verify_token(connection, &self.open.token, work_bytes)?;
         let delegation = &self.delegations[index];
-        let (keys, claim) =
-            (delegation.machine.get_keys().get_original_keys(), self.open.writer.as_ref());
+        let (keys, claim) = (delegation.machine.get_keys().get_original_keys(), self.open.writer);
         let rule_count = verified
             .token
             .access
@@ -137,22 +140,23 @@ impl Opening<'_> {
             .map_or(0, |scope| scope.rules.len() + usize::from(scope.readable.is_some()));
         let snapshot_bytes = delegation.count_snapshot_bytes();
         *work_bytes += snapshot_bytes + rule_count * keys.len() * RULE_KEY_BYTES;
-        let authorization =
-            Authorization::from_token(verified, &delegation.assignment, keys, claim, self.height)?;
+        let authorization = Authorization::from_token(
+            verified,
+            &delegation.assignment,
+            keys,
+            claim.as_ref(),
+            self.height,
+        )?;
         tokens.check_validity(&authorization, delegation, self.height)?;
         if self.open.replays && delegation.terms.program.is_some() {
             return Err(Error::program_replay());
         }
         match claim {
             Some(_) if authorization.is_owner() => {}
-            Some(claim) => delegation.machine.check_epoch_reserve(claim)?,
-            None => {
-                let channels =
-                    delegation.channels.iter().map(|&open| connections.get_channel(open));
-                let observers = channels.filter(|channel| channel.slot.is_none());
-                authorization.check_observer_count(observers.map(|other| &other.authorization))?;
-            }
+            Some(claim) => delegation.machine.check_epoch_reserve(&claim)?,
+            None => self.admit_observer(index, &authorization)?,
         }
+        let (tokens, delegation) = (&mut self.channels.tokens, &self.delegations[index]);
         // An open that waits for its fence has paid for the snapshot at its first try.
         if claim.is_none_or(|claim| {
             claim.rank.is_some() || !delegation.waiting_slots.contains_key(&claim.slot)
@@ -160,6 +164,40 @@ impl Opening<'_> {
             authorization.admit_read(&mut tokens.limiter, snapshot_bytes, self.now)?;
         }
         Ok(authorization)
+    }
+
+    /// At the limit, closes the same holder's silent observers. TCP keeps a half-open connection
+    /// for many minutes, and its channels would exclude the clients that have replaced it.
+    fn admit_observer(
+        &mut self,
+        index: DelegationIndex,
+        authorization: &Authorization,
+    ) -> Result<(), Error> {
+        let check_count = |opening: &Self| {
+            let addresses = opening.delegations[index].channels.iter();
+            let channels = addresses.map(|&open| opening.channels.connections.get_channel(open));
+            let observers = channels.filter(|channel| channel.slot.is_none());
+            authorization.check_observer_count(observers.map(|other| &other.authorization))
+        };
+        if check_count(self).is_ok() {
+            return Ok(());
+        }
+        let connections = &self.channels.connections;
+        let is_replaceable = |address: &ChannelAddress| {
+            let channel = connections.get_channel(*address);
+            channel.slot.is_none()
+                && channel.authorization.has_same_holder(authorization)
+                && address.connection != self.connection
+                && self.now - connections[address.connection].input_time >= OBSERVER_SILENCE_TIMEOUT
+        };
+        let addresses = self.delegations[index].channels.iter().copied();
+        for address in addresses.filter(is_replaceable).collect::<Vec<_>>() {
+            let reason =
+                "the delegation has too many observers, and this one was silent".to_owned();
+            let error = Error::Overloaded { reason, retry_after_ms: 1000 };
+            self.channels.close_channel(self.delegations, address, CloseReason::Error(error));
+        }
+        check_count(self)
     }
 
     fn bind_channel(
