@@ -50,6 +50,8 @@ enum Command {
     Compiler {
         #[arg(long)]
         bounds_checks: bool,
+        #[arg(long)]
+        time_limit: bool,
     },
     #[command(flatten)]
     Client(client::ClientCommand),
@@ -71,8 +73,8 @@ fn main() -> ExitCode {
     let result = match arguments.command {
         Command::Demo => demo::run_demo(),
         Command::Client(command) => return command.run(),
-        Command::Compiler { bounds_checks } => {
-            return leasehold_executor::run_compiler(bounds_checks);
+        Command::Compiler { bounds_checks, time_limit } => {
+            return leasehold_executor::run_compiler(bounds_checks, time_limit);
         }
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Init(arguments) => init::run_init(arguments),

@@ -1,7 +1,7 @@
 //! Compiles a module to machine code.
 
 use std::num::NonZeroUsize;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use leasehold_module::instrument_module;
 use leasehold_protocol::Error;
@@ -40,14 +40,25 @@ pub enum MemoryProtection {
     BoundsChecks,
 }
 
-impl MemoryProtection {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CodeOptions {
+    pub protection: MemoryProtection,
+    /// A call traps after `MAX_CALL_TIME`. That costs a check in every loop and function.
+    pub has_time_limit: bool,
+}
+
+impl From<MemoryProtection> for CodeOptions {
+    fn from(protection: MemoryProtection) -> Self {
+        Self { protection, has_time_limit: false }
+    }
+}
+
+impl CodeOptions {
     pub(crate) fn get_linker(self) -> &'static Linker<HostState> {
-        use MemoryProtection::{BoundsChecks, GuardRegions};
-        static LINKERS: [LazyLock<Linker<HostState>>; 2] = [
-            LazyLock::new(|| GuardRegions.create_linker()),
-            LazyLock::new(|| BoundsChecks.create_linker()),
-        ];
-        &LINKERS[self as usize]
+        static LINKERS: [[OnceLock<Linker<HostState>>; 2]; 2] =
+            [const { [const { OnceLock::new() }; 2] }; 2];
+        LINKERS[self.protection as usize][usize::from(self.has_time_limit)]
+            .get_or_init(|| self.create_linker())
     }
 
     fn create_linker(self) -> Linker<HostState> {
@@ -57,7 +68,8 @@ impl MemoryProtection {
         config.wasm_backtrace_details(WasmBacktraceDetails::Disable);
         // A memory is initialized once, so an image would only hold a file descriptor.
         config.memory_init_cow(false).generate_address_map(false);
-        if self == Self::BoundsChecks {
+        config.epoch_interruption(self.has_time_limit);
+        if self.protection == MemoryProtection::BoundsChecks {
             config
                 .memory_reservation(0)
                 .memory_reservation_for_growth(0)
@@ -71,8 +83,8 @@ impl MemoryProtection {
 
 /// Returns the machine code of `module`. Its time and memory have no useful bound, so an executor
 /// calls this in a child process.
-pub fn generate_code(module: &[u8], protection: MemoryProtection) -> Result<Vec<u8>, Error> {
-    let code = protection.get_linker().engine().precompile_module(&instrument_module(module)?);
+pub fn generate_code(module: &[u8], options: CodeOptions) -> Result<Vec<u8>, Error> {
+    let code = options.get_linker().engine().precompile_module(&instrument_module(module)?);
     code.map_err(|error| Error::Invalid(format!("the module does not compile: {error:#}")))
 }
 
@@ -80,27 +92,25 @@ pub fn generate_code(module: &[u8], protection: MemoryProtection) -> Result<Vec<
 #[derive(Clone)]
 pub struct CompiledModule {
     pub(crate) module: Module,
-    pub(crate) protection: MemoryProtection,
+    pub(crate) options: CodeOptions,
 }
 
 #[expect(unsafe_code, reason = "wasmtime cannot verify machine code")]
 impl CompiledModule {
     /// Compiles in this process, which suits only a trusted module.
-    pub fn compile(module: &[u8], protection: MemoryProtection) -> Result<Self, CompileError> {
-        let code = generate_code(module, protection)?;
+    pub fn compile(module: &[u8], options: impl Into<CodeOptions>) -> Result<Self, CompileError> {
+        let options = options.into();
+        let code = generate_code(module, options)?;
         // SAFETY: `generate_code` has just returned it.
-        unsafe { Self::load_code(&code, protection) }
+        unsafe { Self::load_code(&code, options) }
     }
 
     /// # Safety
     ///
     /// `code` must be a complete result of [`generate_code`].
-    pub unsafe fn load_code(
-        code: &[u8],
-        protection: MemoryProtection,
-    ) -> Result<Self, CompileError> {
+    pub unsafe fn load_code(code: &[u8], options: CodeOptions) -> Result<Self, CompileError> {
         // SAFETY: The caller's obligation.
-        let module = unsafe { Module::deserialize(protection.get_linker().engine(), code) };
-        Ok(Self { module: module.map_err(CompileError::from_host_error)?, protection })
+        let module = unsafe { Module::deserialize(options.get_linker().engine(), code) };
+        Ok(Self { module: module.map_err(CompileError::from_host_error)?, options })
     }
 }

@@ -16,6 +16,7 @@ use crate::imports::HostState;
 use crate::reset::{
     Baseline, find_written_range, mark_range, take_frame_range, take_marked_ranges,
 };
+use crate::time_limit::{MAX_CALL_EPOCHS, start_epochs};
 use crate::traps::{TrapContext, describe_trap};
 use crate::write_set::encode_transaction;
 use crate::{Call, Cause, CompileError, CompiledModule, MemoryProtection, Output};
@@ -42,13 +43,18 @@ impl Program {
 
     /// Runs the start function. It takes milliseconds, so it must not run on an event loop.
     pub fn instantiate(compiled: &CompiledModule) -> Result<Self, CompileError> {
-        let (module, linker) = (&compiled.module, compiled.protection.get_linker());
+        let (module, linker) = (&compiled.module, compiled.options.get_linker());
         let function_count = count_own_functions(module);
         let describe_failure = |error, flags| {
             let context = TrapContext { fuel_limit: START_FUEL, flags, function_count };
             CompileError::Program(describe_trap(&error, context))
         };
         let mut store = Store::new(linker.engine(), HostState::default());
+        if compiled.options.has_time_limit {
+            start_epochs(linker.engine())?;
+        }
+        // `START_FUEL` bounds the start function.
+        store.set_epoch_deadline(u32::MAX.into());
         let instance =
             linker.instantiate(&mut store, module).map_err(|error| match error.is::<Trap>() {
                 true => describe_failure(error, Flags::default()),
@@ -82,7 +88,8 @@ impl Program {
         })
     }
 
-    /// Overwrites `output`. The result and `output` depend only on the module and on `call`.
+    /// Overwrites `output`. The result and `output` depend only on the module and on `call`, unless
+    /// it exceeds a time limit.
     pub fn run_call(&mut self, call: &Call<'_>, output: &mut Output) -> Result<(), Error> {
         output.operations.clear();
         output.log_lines.clear();
@@ -96,6 +103,7 @@ impl Program {
         let frame = write_frame(&mut memory[HEADER_BYTES..], call);
         host.record_count = call.records.len();
         host.keys = self.reads_keys.then(|| call.keys.get_keys().clone());
+        self.store.set_epoch_deadline(MAX_CALL_EPOCHS.into());
         let status = self.entry_point.call(&mut self.store, FRAME_START as u32);
 
         let (memory, HostState { effects, .. }) = self.memory.data_and_store_mut(&mut self.store);

@@ -10,6 +10,7 @@ mod header;
 mod imports;
 mod instance;
 mod reset;
+mod time_limit;
 mod traps;
 mod write_set;
 
@@ -17,8 +18,11 @@ use std::time::Duration;
 
 use leasehold_protocol::{KeyTable, RecordSet, Sequence, SlotIndex};
 
-pub use self::compilation::{CompileError, CompiledModule, MemoryProtection, generate_code};
+pub use self::compilation::{
+    CodeOptions, CompileError, CompiledModule, MemoryProtection, generate_code,
+};
 pub use self::instance::Program;
+pub use self::time_limit::MAX_UNTIMED_FUEL;
 
 /// Returns the seed of a call in a match with a public seed. It applies the finalizer of
 /// MurmurHash3, so that the streams of consecutive calls are unrelated.

@@ -8,6 +8,7 @@ use wasmtime::{Trap, WasmBacktrace};
 
 use crate::compilation::MAX_STACK_BYTES;
 use crate::header::Flags;
+use crate::time_limit::MAX_CALL_TIME;
 
 const MAX_SYMBOL_BYTES: usize = 1024;
 const MAX_NAME_BYTES: usize = 100;
@@ -35,6 +36,10 @@ pub(crate) fn describe_trap(error: &wasmtime::Error, context: TrapContext) -> Er
         (_, Some(Trap::OutOfFuel)) => (
             format!("the call used more than {} units of fuel", context.fuel_limit),
             "End the loop, spread the work over several ticks, build with --release, or raise --fuel. An inlined function appears as its caller",
+        ),
+        (_, Some(Trap::Interrupt)) => (
+            format!("the call took more than {MAX_CALL_TIME:?}"),
+            "Spread the work over several ticks",
         ),
         (_, Some(Trap::StackOverflow)) => (
             format!("call stack exhausted at {} KiB", MAX_STACK_BYTES / 1024),

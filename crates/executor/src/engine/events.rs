@@ -87,6 +87,7 @@ impl Engine {
                     now,
                 ) {
                     self.delegations.set_budget(parameters.budget);
+                    self.programs.modules.max_call_fuel = parameters.max_call_fuel;
                 }
             }
             LedgerResponse::Answer { id, answer: Answer::Leases(leases), .. } => {

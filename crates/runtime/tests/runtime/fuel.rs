@@ -81,3 +81,22 @@ fn limits_the_work_after_a_deep_recursion() {
     let mut program = compile_text(&declarations, "(call $recurse (i32.const 1000))");
     assert_error(Match::new([Some([0])]).send_input(&mut program, &[]), "units of fuel");
 }
+
+#[test]
+fn traps_a_call_that_exceeds_the_time_limit() {
+    use leasehold_runtime::{CodeOptions, CompiledModule, MemoryProtection};
+    let module = assemble_module("", "(loop $again (br_if $again (local.get $input)))");
+    let options = CodeOptions { protection: MemoryProtection::GuardRegions, has_time_limit: true };
+    let program = &mut Program::instantiate(&CompiledModule::compile(&module, options).unwrap());
+    let (program, mut game) = (program.as_mut().unwrap(), Match::new([Some(b"")]));
+    let call = Call {
+        cause: Cause::Input { slot: 0, input: &[1] },
+        sequence: Sequence(1),
+        random_seed: 0,
+        fuel_limit: 1 << 50,
+        keys: &game.keys,
+        records: &game.records,
+    };
+    assert_error(program.run_call(&call, &mut game.output), "took more than 2s");
+    game.send_input(program, &[0]).unwrap();
+}

@@ -10,6 +10,7 @@ pub(in crate::engine) type ModuleKey = (PrincipalId, ProgramHash);
 pub struct CompilationJob {
     key: ModuleKey,
     module: Vec<u8>,
+    has_time_limit: bool,
     guard: oneshot::Sender<()>,
 }
 
@@ -22,9 +23,13 @@ pub struct Compilation {
 }
 
 impl CompilationJob {
-    pub(super) fn new(key: ModuleKey, module: Vec<u8>) -> (Self, CompilationGuard) {
+    pub(super) fn new(
+        key: ModuleKey,
+        module: Vec<u8>,
+        has_time_limit: bool,
+    ) -> (Self, CompilationGuard) {
         let (guard, receiver) = oneshot::channel();
-        (Self { key, module, guard }, CompilationGuard(receiver))
+        (Self { key, module, has_time_limit, guard }, CompilationGuard(receiver))
     }
 
     pub fn get_owner(&self) -> PrincipalId {
@@ -37,6 +42,11 @@ impl CompilationJob {
 
     pub fn get_module(&self) -> &[u8] {
         &self.module
+    }
+
+    /// Whether the chain allows so much fuel that a call could outlast the lease.
+    pub fn has_time_limit(&self) -> bool {
+        self.has_time_limit
     }
 
     pub fn is_cancelled(&self) -> bool {

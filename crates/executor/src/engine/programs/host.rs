@@ -58,6 +58,12 @@ impl ProgramHost {
         start
     }
 
+    /// Returns when the last call ended, if that was long. On a busy host it took more than `cost`.
+    #[inline]
+    pub(super) fn get_call_end(&self, cost: Duration, now: Time) -> Time {
+        self.reading.map_or(now + cost, |reading| reading.time)
+    }
+
     /// Returns the time since `start`, without that for which the thread did not run.
     #[inline]
     pub(super) fn measure_call(&mut self, start: Time, fuel: u64) -> Duration {

@@ -197,7 +197,8 @@ impl Programs {
     /// Charges `share` for the last call and for applying its transaction, and returns that time.
     fn charge_call(&mut self, share: usize, start: Time, now: Time) -> Duration {
         let cost = self.host.measure_call(start, self.output.fuel);
-        self.shares.charge_time(share, cost, now);
+        self.shares.table[share].charge_time(cost, now);
+        self.shares.record_call_end(cost, self.host.get_call_end(cost, now));
         cost
     }
 

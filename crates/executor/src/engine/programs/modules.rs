@@ -13,7 +13,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::MODULE_PART_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, ProgramHash, Query, Time};
-use leasehold_runtime::{CompileError, Program};
+use leasehold_runtime::{CompileError, MAX_UNTIMED_FUEL, Program};
 
 use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
 use crate::engine::ledger::voters::Voters;
@@ -99,6 +99,8 @@ struct Read {
 
 #[derive(Default)]
 pub(in crate::engine) struct Modules {
+    /// That of the chain.
+    pub max_call_fuel: u32,
     table: BTreeMap<ModuleKey, Weak<Module>>,
     /// Keeps compiled modules for their next match, the least recently started first.
     cache: VecDeque<Rc<Module>>,
@@ -176,7 +178,8 @@ impl Modules {
             && let state = &mut *module.borrow_state()
             && let ModuleState::Loading { failure_count } = *state
         {
-            let (job, _guard) = CompilationJob::new(module.key, read.bytes);
+            let (job, _guard) =
+                CompilationJob::new(module.key, read.bytes, self.max_call_fuel > MAX_UNTIMED_FUEL);
             *state = ModuleState::Compiling { failure_count, _guard };
             self.jobs.push_back(job);
         }

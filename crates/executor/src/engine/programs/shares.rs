@@ -130,10 +130,9 @@ impl Shares {
 
     /// Leaves the rest of the core free after a long call, whoever owns the next one.
     #[inline]
-    pub fn charge_time(&mut self, share: usize, cost: Duration, now: Time) {
-        self.table[share].charge_time(cost, now);
+    pub fn record_call_end(&mut self, cost: Duration, end: Time) {
         if cost >= LONG_CALL {
-            self.resume_at = now + cost * 1000 / PROGRAM_PERMILLE;
+            self.resume_at = end + cost * (1000 - PROGRAM_PERMILLE) / PROGRAM_PERMILLE;
         }
     }
 

@@ -54,13 +54,14 @@ async fn schedule_jobs(mut jobs: UnboundedReceiver<CompilationJob>, results: Sen
         let owner_slot =
             owner_slots.entry(job.get_owner()).or_insert_with(|| Rc::new(Semaphore::new(1)));
         let (owner_slot, shared_slots) = (owner_slot.clone(), shared_slots.clone());
+        let has_time_limit = job.has_time_limit();
         let compile = async move |module: &[u8]| {
             let _permit = tokio::select! {
                 biased;
                 permit = owner_slot.acquire() => permit,
                 permit = shared_slots.acquire() => permit,
             };
-            process::compile_in_child(module).await
+            process::compile_in_child(module, has_time_limit).await
         };
         let results = results.clone();
         spawn_local(async move {

@@ -9,15 +9,20 @@ use std::process::{ExitCode, Output, Stdio};
 use std::time::Duration;
 
 use leasehold_protocol::{Error, check_limit};
-use leasehold_runtime::{CompileError, CompiledModule, MemoryProtection, Program, generate_code};
+use leasehold_runtime::{
+    CodeOptions, CompileError, CompiledModule, MemoryProtection, Program, generate_code,
+};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 
 /// The hidden subcommand with which an executor starts its own binary. It calls [`run_compiler`].
 pub const COMPILER_COMMAND: &str = "compile-program";
 const BOUNDS_CHECKS_FLAG: &str = "--bounds-checks";
+const TIME_LIMIT_FLAG: &str = "--time-limit";
 
 const MAX_MEMORY_MEBIBYTES: u64 = 512;
+/// Under a lower limit of the host, an allocation can fail before `MAX_MEMORY_MEBIBYTES`.
+const MIN_ADDRESS_SPACE_BYTES: u64 = (2 * MAX_MEMORY_MEBIBYTES) << 20;
 const MAX_CPU_SECONDS: u64 = 20;
 /// The executor keeps the code in its own memory.
 const MAX_CODE_BYTES: usize = 32 * 1024 * 1024;
@@ -30,26 +35,31 @@ const PROGRAM_FAULT_STATUS: u8 = 101;
 const CRASH_SIGNALS: [Signal; 4] = [Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL];
 
 /// Dropping the future kills the child.
-pub(super) async fn compile_in_child(module: &[u8]) -> Result<Program, CompileError> {
+pub(super) async fn compile_in_child(
+    module: &[u8],
+    has_time_limit: bool,
+) -> Result<Program, CompileError> {
     // Guard regions would leave the rest of the executor no address space.
-    let protection = match getrlimit(Resource::As).current {
+    let address_space_limit = getrlimit(Resource::As).current;
+    let protection = match address_space_limit {
         Some(_) => MemoryProtection::BoundsChecks,
         None => MemoryProtection::GuardRegions,
     };
-    let output = tokio::time::timeout(TIMEOUT, run_child(module, protection)).await;
+    let options = CodeOptions { protection, has_time_limit };
+    let output = tokio::time::timeout(TIMEOUT, run_child(module, options)).await;
     let output = output.unwrap_or_else(|elapsed| Err(elapsed.into()));
     let output =
         output.map_err(|error| CompileError::Host(format!("cannot run the compiler: {error}")))?;
     if !output.status.success() {
-        return Err(classify_failure(&output));
+        return Err(classify_failure(&output, address_space_limit));
     }
     #[expect(unsafe_code, reason = "wasmtime cannot verify machine code")]
     // SAFETY: The child is this binary, and succeeds only after it has written all of the code.
-    let compiled = unsafe { CompiledModule::load_code(&output.stdout, protection) }?;
+    let compiled = unsafe { CompiledModule::load_code(&output.stdout, options) }?;
     Program::instantiate(&compiled)
 }
 
-async fn run_child(module: &[u8], protection: MemoryProtection) -> io::Result<Output> {
+async fn run_child(module: &[u8], options: CodeOptions) -> io::Result<Output> {
     // On Linux, this is the running binary even after an upgrade has replaced its file.
     let binary = match cfg!(target_os = "linux") {
         true => "/proc/self/exe".into(),
@@ -57,7 +67,9 @@ async fn run_child(module: &[u8], protection: MemoryProtection) -> io::Result<Ou
     };
     let mut command = leasehold_os::create_node_command(binary);
     command.arg0("leasehold").arg(COMPILER_COMMAND);
-    command.args((protection == MemoryProtection::BoundsChecks).then_some(BOUNDS_CHECKS_FLAG));
+    command
+        .args((options.protection == MemoryProtection::BoundsChecks).then_some(BOUNDS_CHECKS_FLAG));
+    command.args(options.has_time_limit.then_some(TIME_LIMIT_FLAG));
     // The allocator would map 1 GiB before the limit on memory is set.
     command.env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RUST_BACKTRACE", "0");
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
@@ -66,17 +78,27 @@ async fn run_child(module: &[u8], protection: MemoryProtection) -> io::Result<Ou
     child.wait_with_output().await
 }
 
-fn classify_failure(Output { status, stderr, .. }: &Output) -> CompileError {
+fn classify_failure(
+    Output { status, stderr, .. }: &Output,
+    address_space_limit: Option<u64>,
+) -> CompileError {
     const REMEDY: &str = "split its largest functions, and build it with --release";
     let text = String::from_utf8_lossy(stderr).trim().replace(char::is_control, " ");
     let is_signal = |signal: &Signal| status.signal() == Some(signal.as_raw());
+    let is_crash = CRASH_SIGNALS.iter().any(is_signal);
+    if let Some(limit) = address_space_limit.filter(|&it| is_crash && it < MIN_ADDRESS_SPACE_BYTES)
+    {
+        return CompileError::Host(format!(
+            "the compiler ended with {status} under a limit of {limit} bytes of address space: {text:.300}"
+        ));
+    }
     let message = if is_signal(&Signal::XCPU) {
         format!("compiling the module takes more than {MAX_CPU_SECONDS} s of CPU time: {REMEDY}")
     } else if is_signal(&Signal::ABORT) && text.starts_with("memory allocation of") {
         format!(
             "compiling the module takes more than {MAX_MEMORY_MEBIBYTES} MiB of memory: {REMEDY}"
         )
-    } else if CRASH_SIGNALS.iter().any(is_signal) {
+    } else if is_crash {
         format!("the module crashes the compiler ({status}): {text:.300}")
     } else if status.code() == Some(PROGRAM_FAULT_STATUS.into()) {
         format!("{text:.300}")
@@ -88,12 +110,13 @@ fn classify_failure(Output { status, stderr, .. }: &Output) -> CompileError {
 }
 
 /// The main function of the child.
-pub fn run_compiler(has_bounds_checks: bool) -> ExitCode {
+pub fn run_compiler(has_bounds_checks: bool, has_time_limit: bool) -> ExitCode {
     let protection = match has_bounds_checks {
         true => MemoryProtection::BoundsChecks,
         false => MemoryProtection::GuardRegions,
     };
-    let (status, message) = match compile_standard_input(protection) {
+    let (status, message) = match compile_standard_input(CodeOptions { protection, has_time_limit })
+    {
         Ok(Ok(())) => return ExitCode::SUCCESS,
         Ok(Err(error)) => (PROGRAM_FAULT_STATUS.into(), error.to_string()),
         Err(error) => (ExitCode::FAILURE, error.to_string()),
@@ -104,13 +127,13 @@ pub fn run_compiler(has_bounds_checks: bool) -> ExitCode {
 }
 
 /// The outer error is the host's, and the inner one the module's.
-fn compile_standard_input(protection: MemoryProtection) -> io::Result<Result<(), Error>> {
+fn compile_standard_input(options: CodeOptions) -> io::Result<Result<(), Error>> {
     leasehold_os::exit_with_parent()?;
     limit_resources()?;
     let mut module = Vec::new();
     io::stdin().read_to_end(&mut module)?;
     let compile = move || {
-        let code = generate_code(&module, protection)?;
+        let code = generate_code(&module, options)?;
         check_limit("the size of the module's machine code in bytes", code.len(), MAX_CODE_BYTES)?;
         Ok(code)
     };
@@ -133,4 +156,15 @@ fn limit_resources() -> io::Result<()> {
     // If the host runs out of memory, Linux then kills this process instead of an executor.
     _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     Ok(())
+}
+
+#[test]
+fn blames_the_host_for_an_allocation_that_fails_below_its_address_space_limit() {
+    let output = Output {
+        status: std::process::ExitStatus::from_raw(Signal::ABORT.as_raw()),
+        stdout: Vec::new(),
+        stderr: b"memory allocation of 4096 bytes failed".to_vec(),
+    };
+    let is_host_fault = |limit| matches!(classify_failure(&output, limit), CompileError::Host(_));
+    assert_eq!([None, Some(4 << 30), Some(340 << 20)].map(is_host_fault), [false, false, true]);
 }
