@@ -33,7 +33,7 @@ impl Message {
     /// message may be a lease's renewal or credit, which must not wait behind them.
     pub fn is_bulk(&self) -> bool {
         self.is_append()
-            || matches!(&self.body, Body::Forwarded(data) if data.len() > MAX_CONTROL_BYTES)
+            || matches!(&self.body, Body::Forwarded { data, is_ordered } if *is_ordered || data.len() > MAX_CONTROL_BYTES)
     }
 }
 
@@ -85,7 +85,11 @@ pub enum Body {
         has_chain_started: bool,
     },
     /// Between the applications of two nodes.
-    Forwarded(Bytes),
+    Forwarded {
+        data: Bytes,
+        /// It overtakes no earlier message that has this flag.
+        is_ordered: bool,
+    },
     /// From the leader: three voters have computed this digest, and each that has should sync it.
     Matched(AgreedDigest),
     /// From the leader: three voters have synced this digest.

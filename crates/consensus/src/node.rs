@@ -226,7 +226,7 @@ impl Consensus {
             }
             Body::Matched(matched) => self.agreement.handle_matched(&mut self.local, matched),
             Body::Agreed(agreed) => self.agreement.handle_agreed(&mut self.local, agreed),
-            Body::Forwarded(data) => {
+            Body::Forwarded { data, .. } => {
                 self.delivery.deliver_message(&mut self.local, Event::Forwarded { from, data })
             }
             Body::Preview(data) => {
@@ -311,8 +311,8 @@ impl Consensus {
     }
 
     /// Sends `data` to the application of `to`. It may be lost, duplicated or reordered.
-    pub fn forward(&mut self, to: NodeIndex, data: Bytes) {
-        self.local.send(to, Body::Forwarded(data));
+    pub fn forward(&mut self, to: NodeIndex, data: Bytes, is_ordered: bool) {
+        self.local.send(to, Body::Forwarded { data, is_ordered });
     }
 
     /// Sends `data` to the application of each peer that has every entry, if this node leads. It may

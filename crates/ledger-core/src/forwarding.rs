@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value, encode_value};
-use leasehold_protocol::{Demand, Error, LeaseId, NodeIndex, SignedTransaction};
+use leasehold_protocol::{Demand, Error, LeaseId, NodeIndex, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
-use crate::leader::{refuse_request, report_undecided};
+use crate::leader::{confirm_upload, refuse_request, report_undecided};
 use crate::relay::{Arrival, RelayedRequests, Relays};
+use crate::uploads::Uploads;
 use crate::{Command, ConnectionId, Output, Requester, View};
 
 /// The leader's ID for a sender behind another node has this bit, that node and the lease.
@@ -28,6 +29,8 @@ enum Message {
     Commit { request: RequestId, transaction: Bytes, is_renewal: bool },
     Response(LedgerResponse),
     Submit { request: RequestId, term: Term, transaction: Bytes },
+    Upload { request: RequestId, part: Option<(u32, Bytes)> },
+    UploadedCommit { request: RequestId, id: TransactionId, is_renewal: bool },
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is handled at once and never stored")]
@@ -42,6 +45,7 @@ pub(crate) struct Forwarder {
     connections: BTreeMap<LeaseId, ConnectionId>,
     relays: Relays,
     relayed: RelayedRequests,
+    uploads: Uploads,
 }
 
 impl Forwarder {
@@ -53,7 +57,20 @@ impl Forwarder {
             Command::Demand { connection, lease, demand } => {
                 (*connection, *lease, Message::Demand(demand.clone()))
             }
-            &Command::Commit { requester, lease, ref transaction, is_renewal } => {
+            &Command::Upload { requester: Requester { connection, request }, lease, ref part } => {
+                (connection, lease, Message::Upload { request, part: part.clone() })
+            }
+            &Command::Commit {
+                requester,
+                lease,
+                ref transaction,
+                is_renewal,
+                is_uploaded: true,
+            } => {
+                let (request, id) = (requester.request, transaction.id);
+                (requester.connection, lease, Message::UploadedCommit { request, id, is_renewal })
+            }
+            &Command::Commit { requester, lease, ref transaction, is_renewal, .. } => {
                 let (request, transaction) = (requester.request, transaction.encoding.clone());
                 (requester.connection, lease, Message::Commit { request, transaction, is_renewal })
             }
@@ -81,17 +98,36 @@ impl Forwarder {
     ) -> Result<Option<Received>, Error> {
         let (lease, message): (LeaseId, Message) = decode_value(data)?;
         let connection = FORWARDED_FLAG | u64::from(from) << LEASE_BITS | lease.0;
+        let accept_commit = |request, transaction: SignedTransaction, is_renewal| {
+            let (requester, is_uploaded) = (Requester { connection, request }, false);
+            // The follower's state may have been older.
+            view.state.find_receipt(&transaction.id).is_none().then_some(Received::Command(
+                Command::Commit { requester, lease, transaction, is_renewal, is_uploaded },
+            ))
+        };
         Ok(match message {
             Message::Demand(demand) => {
                 Some(Received::Command(Command::Demand { connection, lease, demand }))
             }
             Message::Commit { request, transaction, is_renewal } => {
+                accept_commit(request, SignedTransaction::decode(transaction)?, is_renewal)
+            }
+            Message::Upload { request, part } => {
                 let requester = Requester { connection, request };
-                let transaction = SignedTransaction::decode(transaction)?;
-                // The follower's state may have been older.
-                view.state.find_receipt(&transaction.id).is_none().then_some(Received::Command(
-                    Command::Commit { requester, lease, transaction, is_renewal },
-                ))
+                part.inspect(|(offset, bytes)| self.uploads.add_part(requester, *offset, bytes));
+                Some(Received::Response(confirm_upload(requester)))
+            }
+            Message::UploadedCommit { request, id, is_renewal } => {
+                let requester = Requester { connection, request };
+                match self.uploads.take_commit(requester, id) {
+                    Some(transaction) => accept_commit(request, transaction, is_renewal),
+                    None => {
+                        let error = Error::Unavailable(
+                            "a forwarded part of the commit was lost".to_owned(),
+                        );
+                        Some(Received::Response(refuse_request(requester, error)))
+                    }
+                }
             }
             Message::Submit { request, term, transaction } => {
                 let transaction = SignedTransaction::decode(transaction)?;
@@ -115,7 +151,7 @@ impl Forwarder {
     pub fn route_output(&mut self, output: Output) -> Output {
         match output {
             Output::Respond { connection, mut response } if connection & FORWARDED_FLAG != 0 => {
-                let lease = LeaseId(connection & ((1 << LEASE_BITS) - 1));
+                let lease = decode_lease(connection);
                 let node = (connection >> LEASE_BITS) as NodeIndex;
                 if let Some(&mut id) = get_request_id(&mut response).filter(|_| lease == NO_LEASE) {
                     self.relayed.record_response((node, id), &response);
@@ -134,6 +170,9 @@ impl Forwarder {
     /// Follows each commit.
     pub fn handle_commit(&mut self, view: &View, outputs: &mut VecDeque<Output>) {
         self.connections.retain(|lease, _| !view.state.has_lease_ended(*lease));
+        self.uploads.retain_senders(|connection| {
+            view.leader == Some(view.node) && !view.state.has_lease_ended(decode_lease(connection))
+        });
         self.relayed.remove_expired(view.get_height());
         let leader = view.leader.filter(|leader| *leader != view.node);
         let target = leader.map(|leader| (leader, view.position.term));
@@ -198,6 +237,10 @@ impl Forwarder {
     }
 }
 
+fn decode_lease(connection: ConnectionId) -> LeaseId {
+    LeaseId(connection & ((1 << LEASE_BITS) - 1))
+}
+
 fn get_request_id(response: &mut LedgerResponse) -> Option<&mut RequestId> {
     match response {
         LedgerResponse::Receipt { id, .. }
@@ -217,7 +260,13 @@ fn encode_submission(
 }
 
 fn encode_message(to: NodeIndex, lease: LeaseId, message: Message) -> Output {
-    Output::Forward { to, data: encode_value(&(lease, message)).into() }
+    let is_ordered = matches!(
+        message,
+        Message::Commit { is_renewal: false, .. }
+            | Message::Upload { .. }
+            | Message::UploadedCommit { .. }
+    );
+    Output::Forward { to, data: encode_value(&(lease, message)).into(), is_ordered }
 }
 
 #[test]

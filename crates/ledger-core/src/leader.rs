@@ -127,7 +127,7 @@ impl Leader {
                     self.release_outcomes(refused, outputs);
                 }
             }
-            Command::Commit { requester, lease, transaction, is_renewal } => {
+            Command::Commit { requester, lease, transaction, is_renewal, .. } => {
                 let id = transaction.id;
                 self.has_new_commits = true;
                 if self.add_waiter(id, Waiter { requester, needs_receipt: false }, outputs)
@@ -136,6 +136,7 @@ impl Leader {
                     self.release_outcomes(vec![(id, Err(error))], outputs);
                 }
             }
+            Command::Upload { requester, .. } => outputs.push_back(confirm_upload(requester)),
             Command::Demand { connection, lease, demand } => {
                 self.builder.record_demand(now, lease, connection, demand);
             }
@@ -323,6 +324,10 @@ impl Leader {
 
 pub(crate) fn refuse_request(requester: Requester, error: Error) -> Output {
     Output::Respond { connection: requester.connection, response: requester.refuse(error) }
+}
+
+pub(crate) fn confirm_upload(Requester { connection, request: id }: Requester) -> Output {
+    Output::Respond { connection, response: LedgerResponse::Received { id } }
 }
 
 pub(crate) fn report_undecided(requester: Requester, leader: Option<NodeIndex>) -> Output {

@@ -16,6 +16,7 @@ mod relay;
 mod sequencer;
 mod session;
 mod unpublished;
+mod uploads;
 mod validation;
 mod view;
 

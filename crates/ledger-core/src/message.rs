@@ -40,6 +40,15 @@ pub enum Command {
         lease: LeaseId,
         transaction: SignedTransaction,
         is_renewal: bool,
+        /// `Upload`s have carried all of its bytes.
+        is_uploaded: bool,
+    },
+    /// A part of a commit that arrived at a follower, with its offset, or none. The leader answers
+    /// with `Received`, so that the executor's flow control covers the whole path.
+    Upload {
+        requester: Requester,
+        lease: LeaseId,
+        part: Option<(u32, Bytes)>,
     },
     Demand {
         connection: ConnectionId,
@@ -66,6 +75,7 @@ pub enum Output {
     Forward {
         to: NodeIndex,
         data: Bytes,
+        is_ordered: bool,
     },
     /// Pass the data to `Consensus::send_preview`.
     Preview(Bytes),

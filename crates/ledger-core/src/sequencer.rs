@@ -10,7 +10,7 @@ use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{Agreement, Block, Error, Height, NodeIndex, StateHash, Time};
 
 use crate::forwarding::{Forwarder, Received};
-use crate::leader::{Leader, Step, refuse_request};
+use crate::leader::{Leader, Step, confirm_upload, refuse_request};
 use crate::preview::extend_prefix;
 use crate::unpublished::{Divergence, Unpublished};
 use crate::{BlockRecord, Command, Output, PerClass, View};
@@ -199,6 +199,9 @@ impl Sequencer {
             (None, Command::Submit { requester, .. } | Command::Commit { requester, .. }) => {
                 let error = Error::NotLeader { leader: self.view.leader };
                 self.outputs.push_back(refuse_request(requester, error));
+            }
+            (None, Command::Upload { requester, .. }) => {
+                self.outputs.push_back(confirm_upload(requester))
             }
             (None, Command::Demand { .. } | Command::Detach { .. }) => {}
         }

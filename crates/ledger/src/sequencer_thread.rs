@@ -223,7 +223,9 @@ impl SequencerThread {
                 Output::Respond { connection, response } => {
                     self.node.send_response(connection, response)
                 }
-                Output::Forward { to, data } => self.node.0.replication.forward(to, data),
+                Output::Forward { to, data, is_ordered } => {
+                    self.node.0.replication.forward(to, data, is_ordered)
+                }
                 Output::Preview(data) => self.node.0.replication.send_preview(data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
                 Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),

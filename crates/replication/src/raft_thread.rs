@@ -33,7 +33,11 @@ pub(crate) enum Input {
     /// See `Consensus::handle_receiving`.
     Receiving(NodeIndex),
     Propose(Term, Bytes),
-    Forward(NodeIndex, Bytes),
+    Forward {
+        to: NodeIndex,
+        data: Bytes,
+        is_ordered: bool,
+    },
     Preview(Bytes),
     /// `InputSender::reads` is no longer empty.
     Reads,
@@ -163,7 +167,7 @@ impl RaftThread {
             }
             Input::Receiving(from) => consensus.handle_receiving(now, from),
             Input::Propose(term, data) => consensus.propose(now, term, data),
-            Input::Forward(to, data) => consensus.forward(to, data),
+            Input::Forward { to, data, is_ordered } => consensus.forward(to, data, is_ordered),
             Input::Preview(data) => consensus.send_preview(&data),
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),

@@ -178,8 +178,8 @@ impl Replication {
     }
 
     /// See `Consensus::forward`.
-    pub fn forward(&self, to: NodeIndex, data: Bytes) {
-        self.inputs.send(Input::Forward(to, data));
+    pub fn forward(&self, to: NodeIndex, data: Bytes, is_ordered: bool) {
+        self.inputs.send(Input::Forward { to, data, is_ordered });
     }
 
     /// See `Consensus::send_preview`.

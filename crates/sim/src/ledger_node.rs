@@ -392,9 +392,9 @@ impl LedgerNode {
                     self.runnable_sessions.push(connection);
                 }
             }
-            Output::Forward { to, data } => {
+            Output::Forward { to, data, is_ordered } => {
                 context.increment_counter("ledger.forwarded");
-                self.consensus.forward(to, data);
+                self.consensus.forward(to, data, is_ordered);
             }
             Output::Preview(data) => {
                 context.increment_counter("ledger.preview");

@@ -39,6 +39,8 @@ pub struct Session {
     next_token: Option<Bytes>,
     /// The submissions that the sequencer has yet to answer.
     submissions: BTreeSet<RequestId>,
+    /// The forwarded uploads that the leader has yet to confirm. Lost ones keep counting.
+    pending_upload_count: u64,
     responses: VecDeque<LedgerResponse>,
     commands: VecDeque<Command>,
     validations: VecDeque<Validation>,
@@ -54,6 +56,7 @@ impl Session {
             tokens: Tokens::default(),
             next_token: None,
             submissions: BTreeSet::new(),
+            pending_upload_count: 0,
             responses: VecDeque::new(),
             commands: VecDeque::new(),
             validations: VecDeque::new(),
@@ -115,18 +118,15 @@ impl Session {
                 view.check_recovered().and_then(|()| self.submit(now, view, id, transaction, true)),
             ),
             LedgerRequest::Commit { id, transaction, is_renewal } => {
-                self.responses.push_back(LedgerResponse::Received { id });
-                let transaction = match self.streams.get_transfers() {
-                    Some((_, transfers)) => transfers.complete_commit(id, transaction),
-                    None => transaction,
-                };
-                (id, self.submit_commit(view, id, transaction, is_renewal))
+                (id, self.receive_commit(view, id, transaction, is_renewal))
             }
             LedgerRequest::CommitPart { id, bytes } => {
-                if let Some((_, transfers)) = self.streams.get_transfers() {
+                let offset = self.streams.get_transfers().map(|(_, transfers)| {
+                    let offset = transfers.count_commit_bytes(id);
                     transfers.add_commit_part(id, &bytes);
-                }
-                return self.responses.push_back(LedgerResponse::Received { id });
+                    offset as u32
+                });
+                return self.confirm_transfer(view, id, offset.map(|offset| (offset, bytes)));
             }
             LedgerRequest::ReadGrants { id, min_height, ranges } => {
                 let parts = (self.streams.get_transfers())
@@ -175,6 +175,9 @@ impl Session {
         | LedgerResponse::Undecided { id, .. } = &response
         {
             self.submissions.remove(id);
+        }
+        if let LedgerResponse::Received { .. } = response {
+            self.pending_upload_count = self.pending_upload_count.saturating_sub(1);
         }
         self.responses.push_back(response);
     }
@@ -278,12 +281,52 @@ impl Session {
         }
     }
 
+    /// A follower passes `part` on, and leaves the confirmation to the leader. To confirm it here
+    /// would let the executor fill this node's queue to the leader without limit.
+    fn confirm_transfer(&mut self, view: &View, id: RequestId, part: Option<(u32, Bytes)>) {
+        let is_follower = view.leader.is_some_and(|leader| leader != view.node);
+        match self.streams.get_lease().filter(|_| is_follower) {
+            Some(lease) => {
+                let requester = Requester { connection: self.connection, request: id };
+                self.pending_upload_count += 1;
+                self.commands.push_back(Command::Upload { requester, lease, part });
+            }
+            None => self.responses.push_back(LedgerResponse::Received { id }),
+        }
+    }
+
+    fn receive_commit(
+        &mut self,
+        view: &View,
+        id: RequestId,
+        last_part: Bytes,
+        is_renewal: bool,
+    ) -> Result<(), Error> {
+        let encoding = match self.streams.get_transfers() {
+            Some((_, transfers)) => transfers.complete_commit(id, last_part.clone()),
+            None => last_part.clone(),
+        };
+        let offset = (encoding.len() - last_part.len()) as u32;
+        let is_uploaded = offset > 0;
+        if is_uploaded {
+            self.confirm_transfer(view, id, Some((offset, last_part)));
+        }
+        let result = self.submit_commit(view, id, encoding, (is_renewal, is_uploaded));
+        // Confirmations must keep the order of their requests.
+        if is_renewal && !is_uploaded && self.pending_upload_count == 0 {
+            self.responses.push_back(LedgerResponse::Received { id });
+        } else if !is_uploaded {
+            self.confirm_transfer(view, id, None);
+        }
+        result
+    }
+
     fn submit_commit(
         &mut self,
         view: &View,
         id: RequestId,
         encoding: Bytes,
-        is_renewal: bool,
+        (is_renewal, is_uploaded): (bool, bool),
     ) -> Result<(), Error> {
         if view.leader.is_none() || !view.is_recovered {
             return Err(Error::NotLeader { leader: view.leader });
@@ -304,7 +347,7 @@ impl Session {
         transaction.verify_signature()?;
         let requester = Requester { connection: self.connection, request: id };
         let payload = find_payload(&transaction);
-        let command = Command::Commit { requester, lease, transaction, is_renewal };
+        let command = Command::Commit { requester, lease, transaction, is_renewal, is_uploaded };
         self.push_command(requester, principal, payload, command);
         Ok(())
     }

@@ -37,6 +37,11 @@ impl Transfers {
         }
     }
 
+    /// Returns the length of the parts that have arrived.
+    pub fn count_commit_bytes(&self, id: RequestId) -> usize {
+        self.commit.as_ref().filter(|commit| commit.0 == id).map_or(0, |commit| commit.1.len())
+    }
+
     /// Returns the whole encoding of the commit that ends with `last_part`.
     pub fn complete_commit(&mut self, id: RequestId, last_part: Bytes) -> Bytes {
         match self.commit.take_if(|(pending_id, _)| *pending_id == id) {

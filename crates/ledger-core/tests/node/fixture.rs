@@ -214,6 +214,12 @@ impl Node {
 
     /// The commit costs one write.
     pub fn send_commit(&mut self, lease: LeaseId, is_renewal: bool) {
+        let transaction = self.sign_commit(lease);
+        let request = LedgerRequest::Commit { id: self.nonce, transaction, is_renewal };
+        self.send_request(EXECUTOR, request);
+    }
+
+    pub fn sign_commit(&mut self, lease: LeaseId) -> Bytes {
         let reference_height = self.get_view().get_height();
         let commit = Commit {
             lease,
@@ -224,9 +230,7 @@ impl Node {
             checkpoints: Vec::new(),
             utilization_percent: 0,
         };
-        let transaction = self.sign_body(EXECUTOR, Body::Commit(commit));
-        let request = LedgerRequest::Commit { id: self.nonce, transaction, is_renewal };
-        self.send_request(EXECUTOR, request);
+        self.sign_body(EXECUTOR, Body::Commit(commit))
     }
 
     pub fn send_request(&mut self, connection: usize, request: LedgerRequest) {
@@ -277,7 +281,7 @@ impl Node {
                 Output::Respond { connection, response } => {
                     self.sessions[connection as usize].handle_response(response);
                 }
-                Output::Forward { to, data } => self.forwarded.push((to, data)),
+                Output::Forward { to, data, .. } => self.forwarded.push((to, data)),
                 Output::Preview(data) => self.previews.push(data),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),
