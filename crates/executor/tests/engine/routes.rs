@@ -104,3 +104,26 @@ fn lengthens_its_connection_attempts_until_it_has_measured_a_round_trip() {
     // They start after 0, 1.2 and 3.6 s.
     assert_eq!(fixture.connect_attempts.len(), 3 * limits::VOTER_COUNT);
 }
+
+#[test]
+fn renews_with_a_renewal_that_arrives_eight_blocks_late() {
+    let mut fixture = Fixture::new();
+    fixture.holds_commits = true;
+    fixture.run_blocks(11);
+    let (expiry_height, renewal) = (get_expiry_height(&fixture), fixture.held_commits.remove(0));
+    fixture.include_transaction(&renewal).unwrap();
+    assert!(get_expiry_height(&fixture) > expiry_height);
+}
+
+#[test]
+fn keeps_its_links_when_a_pause_delays_their_answers() {
+    let mut fixture = Fixture::new();
+    fixture.drops_responses = true;
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.is_paused = true;
+    fixture.advance_time(Duration::from_millis(2800));
+    fixture.is_paused = false;
+    fixture.connect_attempts.clear();
+    fixture.advance_time(Duration::from_millis(100));
+    assert_eq!(fixture.connect_attempts, [0; 0]);
+}

@@ -1,7 +1,7 @@
 //! Renewals, expiries and lease feeds.
 
 use leasehold_consensus::Event;
-use leasehold_protocol::wire::LedgerResponse;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Height, LeaseEvent, LeaseId};
 
 use crate::fixture::*;

@@ -1,11 +1,12 @@
 //! Fuzzes the metering: it must count what wasmtime's own does on the original module.
 
+use leasehold_protocol::Sequence;
 use leasehold_protocol::limits::DEFAULT_FUEL;
-use leasehold_runtime::Program;
+use leasehold_runtime::{Call, Cause, CodeOptions, CompiledModule, MemoryProtection, Program};
 use rand::prelude::*;
 use wasmtime::{Config, Engine, Instance, Module, OperatorCost, Store};
 
-use crate::{Match, assert_error, compile_text};
+use crate::{Match, assemble_module, assert_error, compile_text};
 
 /// Steps a random generator, and yields its two highest bits.
 const DRAW: &str = "(global.set $state (i32.add (i32.mul (global.get $state) (i32.const 1664525)) (i32.const 1013904223)))
@@ -84,7 +85,6 @@ fn limits_the_work_after_a_deep_recursion() {
 
 #[test]
 fn traps_a_call_that_exceeds_the_time_limit() {
-    use leasehold_runtime::{CodeOptions, CompiledModule, MemoryProtection};
     let module = assemble_module("", "(loop $again (br_if $again (local.get $input)))");
     let options = CodeOptions { protection: MemoryProtection::GuardRegions, has_time_limit: true };
     let program = &mut Program::instantiate(&CompiledModule::compile(&module, options).unwrap());

@@ -3,7 +3,7 @@
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::{BLOCK_TIME, MAX_VALIDITY_BLOCKS};
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_LEASE_TTL_BLOCKS, MAX_VALIDITY_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
     Body, Budget, Commit, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
@@ -440,6 +440,9 @@ impl Checkpointer {
         let upload_blocks = upload_time.div_duration_f64(BLOCK_TIME) as u64;
         let valid_until_height = (target_height + VALIDITY_BLOCKS + upload_blocks)
             .min((reference_height + MAX_VALIDITY_BLOCKS).max(target_height));
+        // A renewal that a slow link has delayed still extends the lease.
+        let min_blocks = if plan.is_renewal { MAX_LEASE_TTL_BLOCKS } else { 0 };
+        let valid_until_height = valid_until_height.max(reference_height + min_blocks);
         let intake_limit = context.voters.loader.get_intake_limit();
         let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
         let transaction = Transaction {

@@ -36,6 +36,9 @@ const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Any message on a very slow link looks like silence, so the timeout of an established link doubles
 /// up to this many times until it delivers something.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// A longer time between two runs of the timers is a pause of this process. The links then get
+/// `PROBE_PERIOD` to deliver the answers that arrived meanwhile.
+const MAX_RUN_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection attempt takes those of TCP, TLS and `Hello`, and may need a name lookup.
 const CONNECT_ROUND_TRIPS: u32 = 5;
 /// Until a round trip has been measured, the timeout of an attempt doubles up to this many times.
@@ -95,6 +98,9 @@ pub(in crate::engine) struct Voters {
     min_round_trip: Option<Duration>,
     last_bypass: NodeIndex,
     probe_at: Time,
+    run_time: Time,
+    /// No link times out before this time.
+    grace_until: Time,
     last_request_id: RequestId,
     actions: VecDeque<LedgerAction>,
     pub loader: Loader,
@@ -115,6 +121,8 @@ impl Voters {
             min_round_trip: None,
             last_bypass: 0,
             probe_at: Time::ZERO,
+            run_time: Time::ZERO,
+            grace_until: Time::ZERO,
             last_request_id: 0,
             actions: VecDeque::new(),
             loader: Loader::default(),
@@ -264,7 +272,7 @@ impl Voters {
 
     fn get_backlog_deadline(&self) -> Time {
         let deadline = self.loader.get_deadline().min(self.uplink.get_deadline());
-        self.find_source().map_or(Time::MAX, |_| deadline)
+        self.find_source().map_or(Time::MAX, |_| deadline.max(self.grace_until))
     }
 
     fn get_probe_deadline(&self) -> Time {
@@ -284,6 +292,9 @@ impl Voters {
     }
 
     pub fn run_timers(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.run_time, now) > MAX_RUN_INTERVAL {
+            self.grace_until = now + PROBE_PERIOD;
+        }
         if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
             self.replace_link(node, now);
         }
@@ -294,7 +305,7 @@ impl Voters {
         for node in 0..self.links.len() as NodeIndex {
             let link = self.links[usize::from(node)];
             match link.pending_since {
-                Some(since) if now < since + self.get_timeout(&link) => {}
+                Some(since) if now < self.grace_until.max(since + self.get_timeout(&link)) => {}
                 Some(_) => {
                     self.start_probation(node, now);
                     let link = &mut self.links[usize::from(node)];
