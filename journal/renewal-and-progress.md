@@ -18,6 +18,7 @@ The test of 20 times the budget for 60 s still reverts nothing.
 **A path that loses only large commits.** The first version counted losses per executor, so any small checkpoint ended the run,
 and also renewed the lease. Losses are now counted per delegation, and during a stall only the stalled delegations' checkpoints are sent
 (`rolls_back_when_only_large_commits_are_lost`). The executor's other delegations revert with the lease, since it has no way to give up one.
+(It has one now: see `bug-49-lost-large-packets.md`.)
 Counting by commit size was not built: unrelated losses of large commits at the peak would join into one run.
 
 **Wrong guess in a test.** I expected a rollback when an executor is cut off from its clients only. It sends a final

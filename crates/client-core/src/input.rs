@@ -157,7 +157,6 @@ impl Core {
             | ExecutorResponse::Replied { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,
             ExecutorResponse::Opened { channel, .. } => {
-                link.observe_answer(now, channel);
                 link.observe_opened(&mut environment.network, channel);
                 channel
             }

@@ -1,8 +1,9 @@
 //! The checks of a transaction that need no record or delegation.
 
 use leasehold_protocol::limits::{
-    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATES, MAX_BATCH_DELEGATIONS, MAX_DURATION_BLOCKS,
-    MAX_MODULE_BYTES, MAX_NAME_BYTES, MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+    BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATES, MAX_BATCH_DELEGATIONS,
+    MAX_COMMIT_VALIDITY_BLOCKS, MAX_DURATION_BLOCKS, MAX_MODULE_BYTES, MAX_NAME_BYTES,
+    MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
     BlockVersion, Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission,
@@ -35,9 +36,13 @@ impl State {
         if valid_until_height < height {
             return Err(Error::Expired { valid_until_height, height: height - 1 });
         }
-        if valid_until_height - height > MAX_VALIDITY_BLOCKS {
+        let max_blocks = match signed.transaction.body {
+            Body::Commit(_) if self.uses_rules_of(BlockVersion::Five) => MAX_COMMIT_VALIDITY_BLOCKS,
+            _ => MAX_VALIDITY_BLOCKS,
+        };
+        if valid_until_height - height > max_blocks {
             return Err(Error::Invalid(format!(
-                "valid_until_height {valid_until_height} is more than {MAX_VALIDITY_BLOCKS} blocks \
+                "valid_until_height {valid_until_height} is more than {max_blocks} blocks \
                  above height {height}"
             )));
         }

@@ -28,7 +28,7 @@ const RECORD_BYTES: u64 = 24;
 const KEY_BYTES: u64 = 40;
 const _: () =
     assert!(RECORD_BYTES + KEY_BYTES == leasehold_protocol::limits::DELEGATED_RECORD_BYTES as u64);
-const MAX_FAILED_LEASES: usize = 16;
+pub(crate) const MAX_FAILED_LEASES: usize = 16;
 
 /// A row of [`crate::State`], and shared as that is. `snapshot::sharing` encodes the skipped fields.
 #[derive(Clone, Serialize, Deserialize)]

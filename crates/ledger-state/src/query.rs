@@ -77,9 +77,9 @@ impl State {
             Query::Group(id) => Answer::Group(self.report_group(*id)),
             Query::Groups => Answer::Groups(self.iterate_groups().collect()),
             Query::Programs(owner) => Answer::Programs(self.list_programs(*owner)),
-            &Query::ModulePart { owner, hash, index } => {
-                Answer::ModulePart(self.read_module_part(owner, hash, index)?)
-            }
+            &Query::ModulePart { owner, hash, offset, length } => Answer::ModulePart(
+                self.read_module_range(owner, hash, offset as usize, length as usize)?,
+            ),
             Query::Echo(bytes) => {
                 check_limit("the echo's size in bytes", bytes.len(), ECHO_BYTES)?;
                 Answer::Echo(bytes.clone())

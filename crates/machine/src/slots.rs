@@ -48,6 +48,8 @@ struct Epoch {
 pub struct SlotProgress {
     pub count: u64,
     pub epoch_count: usize,
+    /// That of the latest holder, which can commit before its epoch.
+    pub rank: Option<HolderRank>,
 }
 
 impl Slot {
@@ -81,17 +83,17 @@ impl Slot {
     pub fn has_uncommitted_fence(&self, committed: SlotProgress, assignment: &Assignment) -> bool {
         self.rank.delegation == assignment.number
             && self.rank != HolderRank { delegation: assignment.origin, epoch: 0 }
-            && committed.epoch_count <= self.rank.epoch as usize
+            && committed.rank < Some(self.rank)
     }
 
     pub fn get_progress(&self) -> SlotProgress {
-        SlotProgress { count: self.count, epoch_count: self.epochs.len() }
+        SlotProgress { count: self.count, epoch_count: self.epochs.len(), rank: Some(self.rank) }
     }
 
     /// Returns what a checkpoint must say about this slot, if it changed since `base`.
     pub fn compute_update(&self, base: SlotProgress) -> Option<SlotUpdate> {
         let new_epochs = &self.epochs[base.epoch_count..];
-        (self.get_progress() != base).then(|| SlotUpdate {
+        (self.count != base.count || !new_epochs.is_empty()).then(|| SlotUpdate {
             slot: self.index,
             count: self.count,
             new_epochs: (!new_epochs.is_empty())

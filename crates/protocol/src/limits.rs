@@ -42,7 +42,7 @@ pub const MAX_TRANSACTION_BYTES: usize = 1024 * 1024;
 pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;
 
 pub const MAX_MODULE_BYTES: usize = 512 * 1024;
-/// A module is stored and read in parts of this size, which delay a feed by little.
+/// A module is stored in parts of this size, and one read returns at most the rest of a part.
 pub const MODULE_PART_BYTES: usize = 16 * 1024;
 /// A larger checkpoint model is read in parts of this size, each of which takes 0.13 s at 64 kbit/s.
 pub const MODEL_PART_BYTES: usize = 1024;
@@ -79,6 +79,10 @@ pub const MAX_LEASE_TTL_BLOCKS: u64 = 25;
 pub const FEED_RETENTION_BLOCKS: u64 = 40;
 /// `valid_until_height` is at most this far above the including block.
 pub const MAX_VALIDITY_BLOCKS: u64 = 150;
+/// The same for a commit: 5 minutes, in which the largest one uploads at a quarter of 64 kbit/s.
+pub const MAX_COMMIT_VALIDITY_BLOCKS: u64 = 750;
+/// The commits of which a voter holds the first parts, per connection.
+pub const MAX_PARTIAL_COMMITS: usize = 8;
 /// A receipt is queryable until this many blocks after its `valid_until_height`: 5 minutes.
 pub const RECEIPT_RETENTION_BLOCKS: u64 = 750;
 /// `end_height` is at most this far above the block that sets it: 7 days.

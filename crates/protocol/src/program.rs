@@ -68,6 +68,10 @@ impl ProgramChange {
     }
 }
 
+/// Starts a `ProgramStatus::error` for which the executor's host is at fault, and not the program.
+/// The ledger moves such a match only to executors on which it has not failed.
+pub const HOST_FAILURE_PREFIX: &str = "the executor cannot run the program: ";
+
 /// What a checkpoint says of its delegation's program. It replaces the previous checkpoint's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramStatus {

@@ -62,8 +62,9 @@ pub enum Query {
     Groups,
     /// `Programs`: those that a principal has deployed.
     Programs(PrincipalId),
-    /// `ModulePart`. Only a module's last part is shorter than `MODULE_PART_BYTES`.
-    ModulePart { owner: PrincipalId, hash: crate::ProgramHash, index: u8 },
+    /// `ModulePart`: at most `length` bytes from `offset`, up to the next multiple of
+    /// `MODULE_PART_BYTES`. Any shorter answer ends the module.
+    ModulePart { owner: PrincipalId, hash: crate::ProgramHash, offset: u32, length: u32 },
     /// `Addition`, or `Error::NotFound` from `RESUMABLE_BLOCKS` after the name's end on. The fields
     /// are those of an `Effect::KeysAdded`.
     Addition { delegation: DelegationNumber, addition: u32 },

@@ -65,7 +65,7 @@ await runMain(async (isControl) => {
     ]);
     await client.write(new Transaction().add("a", 1));
     other = client
-      .delegate("other", { keys, program: await client.deployProgram(module) })
+      .delegate("other", { keys, program: await client.deployProgram(module), fuel: 5_000_000 })
       .then((it) => it.call(new Uint8Array(1)));
   }
   let [result, startTime] = ["is not served", Date.now()];

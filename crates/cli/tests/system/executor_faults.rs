@@ -144,7 +144,7 @@ fn rolls_back_when_only_large_commits_are_lost() {
         interceptor.set_policy(Policy::DropLargeCommits);
         system.confirm_writable(large.all[0].get_counter_key(), fault_time).await?;
         large.stop_after_rollback().await?;
-        small.stop_after_rollback().await.map(drop)
+        small.stop_without_reverts().await
     });
 }
 

@@ -21,6 +21,9 @@ const LATENESS: Duration = Duration::from_millis(150);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A tick that finds a longer wait discounts no pause, because the next tick may be as far away.
 const MAX_DISCOUNTED_WAIT: Duration = Duration::from_secs(10);
+/// A path that drops only large packets passes each new connection's open and its first ping. So an
+/// unanswered transaction counts as served only after this many heartbeats have reported new bytes.
+const MIN_PROGRESS_COUNT: u8 = 3;
 
 /// Updated on each tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +83,8 @@ pub(super) struct Health {
     idle_since: Option<Time>,
     /// A handshake or a first heartbeat does not show that requests arrive.
     has_confirmation: bool,
+    /// Counts up to `MIN_PROGRESS_COUNT`, which an answer to a transaction or a read reaches at once.
+    progress_count: u8,
     /// The last heartbeat's state and `received_bytes`.
     heartbeat: Option<(LeaseState, u64)>,
 }
@@ -92,6 +97,7 @@ impl Health {
             answer: None,
             idle_since: None,
             has_confirmation: false,
+            progress_count: 0,
             heartbeat: None,
         }
     }
@@ -107,6 +113,12 @@ impl Health {
 
     #[inline]
     pub fn observe_answer(&mut self) {
+        self.progress_count = MIN_PROGRESS_COUNT;
+        self.observe_opened();
+    }
+
+    #[inline]
+    pub fn observe_opened(&mut self) {
         self.answer = None;
         self.observe_confirmation();
     }
@@ -114,6 +126,12 @@ impl Health {
     #[inline]
     pub fn observe_confirmation(&mut self) {
         (self.confirmation, self.has_confirmation) = (None, true);
+    }
+
+    /// Input has ended inside a large frame, behind which the confirmations wait.
+    pub fn observe_download(&mut self) {
+        self.progress_count = MIN_PROGRESS_COUNT;
+        self.observe_confirmation();
     }
 
     pub fn observe_input(&mut self, now: Time) {
@@ -128,7 +146,10 @@ impl Health {
         match self.heartbeat.replace((state, received_bytes)) {
             // The first count may include the requests, so their confirmation starts from it.
             None => self.confirmation = self.confirmation.and(Some(Wait::UNTIMED)),
-            Some((_, previous)) if received_bytes > previous => self.observe_confirmation(),
+            Some((_, previous)) if received_bytes > previous => {
+                self.progress_count = MIN_PROGRESS_COUNT.min(self.progress_count + 1);
+                self.observe_confirmation();
+            }
             Some(_) => return true,
         }
         false
@@ -174,10 +195,19 @@ impl Health {
         }
     }
 
+    /// Whether the connection's first transactions have yet to show that they arrive.
+    pub fn is_unproven(&self) -> bool {
+        self.answer.is_some() && self.progress_count < MIN_PROGRESS_COUNT
+    }
+
     /// Returns when the executor last showed that it serves this connection.
     pub fn get_service_time(&self, now: Time) -> Option<Time> {
-        let is_confirming =
-            self.has_confirmation && measure_wait(self.confirmation, now) < STALL_DELAY;
+        // A handle sends its transactions again within a tick of `Opened`.
+        let is_idle =
+            self.answer.is_none() && self.idle_since.is_some_and(|it| now - it >= LATENESS);
+        let is_confirming = self.has_confirmation
+            && measure_wait(self.confirmation, now) < STALL_DELAY
+            && (is_idle || self.progress_count == MIN_PROGRESS_COUNT);
         let is_suspended = self.get_lease_state() == Some(LeaseState::Suspended);
         (is_confirming || is_suspended).then_some(self.input.get_discounted_start())
     }

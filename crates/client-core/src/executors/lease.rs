@@ -77,6 +77,10 @@ impl Lease {
         self.reachability
     }
 
+    pub(super) fn is_unreachable(&self) -> bool {
+        self.reachability == Reachability::Unreachable
+    }
+
     pub(super) fn get_address(&self) -> Option<&str> {
         let (_, address) =
             self.endpoint.as_ref().filter(|_| self.reachability != Reachability::Ended)?;
@@ -164,7 +168,7 @@ impl Lease {
         self.is_querying || now < (self.use_time + IDLE_TIMEOUT).max(self.avoided_until)
     }
 
-    fn is_silent(&self, now: Time) -> bool {
+    pub(super) fn is_silent(&self, now: Time) -> bool {
         now - self.service_time >= STALL_DELAY
     }
 }

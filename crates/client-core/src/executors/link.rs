@@ -36,6 +36,9 @@ pub(crate) struct Link {
     /// The last time at which a handle used the link, or awaited a promotion on it.
     pub(super) use_time: Time,
     has_pinged: bool,
+    /// Set while the lease is unreachable. A ping on each new connection that then stalls would make
+    /// the executor keep the delegations, so the first one waits until the link is served.
+    pub(super) withholds_ping: bool,
     pub(super) health: Health,
     condition: Condition,
     coalescer: Coalescer,
@@ -53,6 +56,7 @@ impl Link {
             start_time: now,
             use_time: now,
             has_pinged: false,
+            withholds_ping: false,
             health: Health::new(now),
             condition: Condition::Healthy,
             coalescer: Coalescer::default(),
@@ -97,7 +101,7 @@ impl Link {
     /// confirmations wait.
     pub fn observe_input(&mut self, environment: &mut Environment, is_large_frame: bool) {
         if is_large_frame {
-            self.health.observe_confirmation();
+            self.health.observe_download();
         }
         if self.bound_count > 0 && self.health.is_ping_due(environment.now) {
             self.send_ping(&mut environment.network);
@@ -114,7 +118,8 @@ impl Link {
     /// Handles `Opened`. The first ping tells the executor that its responses arrive, so it precedes
     /// any transaction, whose upload may take long.
     pub fn observe_opened(&mut self, network: &mut Network, channel: ChannelId) {
-        if !self.has_pinged {
+        self.health.observe_opened();
+        if !self.has_pinged && !self.withholds_ping {
             self.send_ping(network);
         }
         self.close_abandoned(network, channel);
@@ -133,7 +138,10 @@ impl Link {
             false => LeaseState::Held,
         };
         // A deferred open has no answer, so only a further request can show that requests arrive.
-        if self.health.observe_heartbeat(state, received_bytes) && !self.has_pinged {
+        if self.health.observe_heartbeat(state, received_bytes)
+            && !self.has_pinged
+            && (self.bound_count > 0 || !self.withholds_ping)
+        {
             self.send_ping(network);
         }
         state
@@ -189,6 +197,9 @@ impl Link {
             self.use_time = now;
         }
         self.health.handle_tick(now, is_late);
+        if self.withholds_ping && !self.has_pinged && self.health.get_service_time(now).is_some() {
+            self.send_ping(&mut environment.network);
+        }
         let condition = self.health.get_condition(now);
         if std::mem::replace(&mut self.condition, condition) != condition {
             environment.ready.extend(self.iter_handles());

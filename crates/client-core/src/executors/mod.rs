@@ -73,6 +73,13 @@ impl Executors {
         &self.executors[&id].lease
     }
 
+    /// Returns `None` unless the link's first transactions are unanswered, and then whether no other
+    /// link has been served lately either.
+    pub fn check_unproven_link(&self, now: Time, connection: ConnectionId) -> Option<bool> {
+        let link = self.links.get(connection).filter(|link| link.health.is_unproven())?;
+        Some(self.executors.get(&link.lease)?.lease.is_silent(now))
+    }
+
     fn get_executor(&mut self, now: Time, id: LeaseId) -> &mut Executor {
         self.executors.get_or_insert_with(id, || {
             Box::new(Executor {
@@ -208,6 +215,7 @@ impl Executors {
             let is_allowed = executor.dialer.start_attempt(environment);
             is_allowed.then(|| open_link(environment, &mut self.links, lease, address))
         })?;
+        self.links[connection].withholds_ping = executor.lease.is_unreachable();
         match shared_index {
             Some(index) => executor.shared_links[index] = Some(connection),
             None => self.links[connection].is_dedicated = true,
@@ -286,6 +294,7 @@ impl Executors {
             }
             if let Some(executor) = self.executors.get_mut(&link.lease) {
                 executor.lease.observe_link(now, link.health.get_service_time(now));
+                link.withholds_ping = executor.lease.is_unreachable();
                 let is_silent = link.is_silent_in_use(now);
                 if !executor.standbys.is_empty() && (is_silent || link.is_late_in_use(now)) {
                     *late_leases.entry(link.lease).or_default() |= is_silent;

@@ -85,8 +85,10 @@ impl Handle {
         let is_reopen_due = matches!(*channel, Channel::Closed { reopen_at } if now >= reopen_at);
         if let Channel::Open(channel) = channel {
             let is_limited = channel.advance_flow(context, &mut self.outcomes.pipeline);
-            if condition == Some(Condition::Healthy) {
+            let is_silent = context.executors.check_unproven_link(now, channel.address.connection);
+            if condition == Some(Condition::Healthy) && is_silent != Some(true) {
                 return is_limited
+                    || is_silent.is_some()
                     || !self.calls.queue.is_empty()
                     || awaited_checkpoint.is_some()
                     || !matches!(self.admission, Admission::Accepting);

@@ -275,3 +275,19 @@ fn discounts_one_pause_of_its_process() {
     fixture.advance_time(Duration::from_secs(2));
     assert_eq!(take_connection_states(&mut fixture), []);
 }
+
+#[test]
+fn reports_an_executor_that_answers_each_open_but_no_transaction() {
+    let (mut fixture, _) = open_handles(1, 3, false);
+    fixture.silent_connections.extend(fixture.executor);
+    let mut open_count = 0;
+    for _ in 0..120 {
+        fixture.advance_time(Duration::from_millis(50));
+        if grant_opens(&mut fixture, Sequence(0)) > 0 {
+            fixture.silent_connections.extend(fixture.executor);
+            open_count += 1;
+        }
+    }
+    assert!(open_count > 1);
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}

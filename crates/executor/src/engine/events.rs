@@ -1,10 +1,9 @@
 //! Routes the ledger's input to the engine's parts: responses, and the events of the lease's feed.
 
-use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
-use leasehold_protocol::wire::{CloseReason, LedgerRequest, LedgerResponse};
+use leasehold_protocol::wire::{CloseReason, LedgerResponse};
 use leasehold_protocol::{
     Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
-    TransactionId, UnreachableRevoke,
+    TransactionId,
 };
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
@@ -13,7 +12,6 @@ use super::requests::reads::retry_deferred_reads;
 use super::standby::{Role, Standby};
 use super::state::schedule::Urgency;
 use super::state::timer::LedgerClock;
-use super::unreachable::{REVOKE_VALIDITY_BLOCKS, sign_revoke};
 use super::{Engine, LedgerAction};
 
 /// The work of one call to `process_feed`, in bytes of granted records.
@@ -55,6 +53,7 @@ impl Engine {
                 if self.voters.handle_status(node, &status, now) {
                     self.lease.registration.retry_now();
                     self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
+                    self.programs.modules.restart_read();
                     self.delegations.schedule.request_demand_report();
                     self.checkpointer.model_reader.forget_request();
                     self.update_standby(now, |standby, _| standby.request_resubmission());
@@ -103,7 +102,7 @@ impl Engine {
                 self.handle_group_answer(id, height, report, now);
             }
             LedgerResponse::Answer { id, answer: Answer::ModulePart(part), .. } => {
-                self.programs.modules.handle_part(id, &part);
+                self.programs.modules.handle_part(id, &part, now);
             }
             LedgerResponse::Answer { id, answer: Answer::ModelPart(part), .. } => {
                 let Checkpointer { model_reader, modeler, .. } = &mut self.checkpointer;
@@ -285,11 +284,15 @@ impl Engine {
     }
 
     fn complete_block(&mut self, height: Height, now: Time) {
+        // While renewals are lost too, the lease's expiry decides.
+        let round_trip_blocks = self.voters.uplink.count_round_trip_blocks();
+        if !self.lease.is_renewal_overdue(height.saturating_sub(round_trip_blocks)) {
+            self.checkpointer.commits.count_stalls(&self.voters, &self.delegations, height, now);
+        }
         self.counters.expired_commits += self.checkpointer.commits.release_expired(
             &mut self.voters,
             &mut self.delegations,
             height,
-            now,
         );
         self.delegations.end_overdue_delegations(height);
         self.channels.complete_block(&mut self.delegations, height);
@@ -310,43 +313,8 @@ impl Engine {
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
             self.schedule_renewal(now);
             self.revoke_lost_members(height, now);
-            self.revoke_unreachable(height, now);
-            self.end_refused_delegations(height, now);
-        }
-    }
-
-    fn revoke_unreachable(&mut self, height: Height, now: Time) {
-        let Some(lease) = self.lease.get_id() else { return };
-        let Self { unreachable, delegations, channels, voters, config, .. } = self;
-        for revoke in unreachable.check_reports((lease, height), delegations, channels, now) {
-            tracing::warn!(owner = %revoke.owner, numbers = ?revoke.numbers, "no writer reaches these delegations");
-            let (id, transaction) = (
-                voters.allocate_request_id(),
-                sign_revoke(config, revoke, REVOKE_VALIDITY_BLOCKS).encoding,
-            );
-            voters.send_to_leader(LedgerRequest::Relay { id, transaction });
-        }
-    }
-
-    /// Ends the delegations whose checkpoints the ledger refuses repeatedly.
-    fn end_refused_delegations(&mut self, height: Height, now: Time) {
-        let Some(lease) = self.lease.get_id() else { return };
-        let refusals = &mut self.checkpointer.commits.refusals;
-        if refusals.is_limit_exceeded() {
-            tracing::error!("a delegation neither commits nor ends; giving up the lease");
-            return self.abandon_lease(now);
-        }
-        for number in refusals.take_due_revokes() {
-            let Some(index) = self.delegations.find_index(number) else { continue };
-            if self.delegations.schedule.is_revoked(index) {
-                continue;
-            }
-            tracing::error!(%number, "revoking a delegation whose checkpoints the ledger refuses");
-            let owner = self.delegations[index].owner;
-            let revoke = UnreachableRevoke { lease, owner, height, numbers: Some([number].into()) };
-            let transaction = sign_revoke(&self.config, revoke, MAX_LEASE_TTL_BLOCKS).encoding;
-            self.voters
-                .send_urgent(|id| LedgerRequest::Relay { id, transaction: transaction.clone() });
+            self.revoke_unreachable(now);
+            self.end_stalled_delegations(now);
         }
     }
 

@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
-use leasehold_protocol::wire::{CloseReason, LedgerRequest, RequestId};
+use leasehold_protocol::limits::ITEMS_PER_WRITE;
+use leasehold_protocol::wire::{CloseReason, RequestId};
 use leasehold_protocol::{
     Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time, UnreachableRevoke,
 };
 
+use super::revokes::send_revoke;
 use super::standby::{Replica, Standby, StandbyContext, Succession};
-use super::unreachable::sign_revoke;
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
 /// A large executor has many independent writers, and a small one may have a single writer that
@@ -278,11 +278,7 @@ impl Engine {
             for &owner in self.delegations.write_prefixes.keys() {
                 let revoke =
                     UnreachableRevoke { lease, owner, height, numbers: Some(numbers.into()) };
-                let transaction = sign_revoke(&self.config, revoke, MAX_LEASE_TTL_BLOCKS).encoding;
-                self.voters.send_urgent(|id| LedgerRequest::Relay {
-                    id,
-                    transaction: transaction.clone(),
-                });
+                send_revoke(&self.config, &mut self.voters, revoke);
             }
         }
     }

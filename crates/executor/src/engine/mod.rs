@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `Turn` | One connection's requests, while they are handled |
 //! | `Standby` | The groups that this executor leads, and its replicas of others |
-//! | `UnreachableReports` | The delegations whose owner cannot reach this executor |
+//! | `UnreachableReports` | The delegations whose writers cannot reach this executor |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
@@ -23,6 +23,7 @@ mod ledger;
 mod life_cycle;
 mod programs;
 mod requests;
+mod revokes;
 mod standby;
 mod state;
 mod status;
@@ -157,6 +158,9 @@ impl Engine {
         self.update_standby(now, Standby::run_tasks);
         self.process_feed(now);
         self.add_loaded_delegations(now);
+        if now >= self.unreachable.get_deadline() && !self.feed.has_pending_blocks() {
+            self.revoke_unreachable(now);
+        }
         if self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now) {
             let start = self.utilization.read_clock();
             self.run_checkpointer(now);
@@ -191,8 +195,10 @@ impl Engine {
             .lease
             .get_id()
             .map_or(Time::MAX, |_| self.checkpointer.get_deadline(&self.delegations));
+        let is_idle = self.delegations.len() == 0 || self.feed.has_pending_blocks();
         self.voters
             .get_deadline()
+            .min(if is_idle { Time::MAX } else { self.unreachable.get_deadline() })
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
             .min(self.voters.loader.resume_at.unwrap_or(Time::MAX))

@@ -1,30 +1,32 @@
-//! Moves or revokes the delegations that their owner has reported as unreachable, and that no other writer
+//! Moves or revokes the delegations that a client has reported as unreachable, and that no other writer
 //! reaches either. [`leasehold_protocol::UnreachableReport`] starts that exchange.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::{ITEMS_PER_WRITE, count_blocks};
 use leasehold_protocol::{
-    Body, DelegationNumber, Height, LeaseId, PrincipalId, SignedTransaction, Time, Transaction,
-    UNREACHABLE_REPORT_LIFETIME, UnreachableRevoke, WRITER_SILENCE_TIMEOUT,
+    DelegationNumber, Height, Time, UNREACHABLE_REPORT_LIFETIME, WRITER_SILENCE_TIMEOUT,
 };
 
-use super::EngineConfig;
 use super::clients::channels::Channels;
-use super::state::delegations::Delegations;
+use super::state::delegation::Delegation;
+use super::state::delegations::{DelegationIndex, Delegations};
 use super::state::schedule::Urgency;
 
-/// A revoke that the feed has not shown after this many blocks is void, and is decided again.
-pub(super) const REVOKE_VALIDITY_BLOCKS: u64 = 4;
-/// A longer time between two blocks may be a pause of this process, during which clients stop
-/// pinging. They then get as long again.
+/// A move or a revoke that the feed has not shown after this many blocks is followed by a revoke.
+pub(super) const REVOKE_RETRY_BLOCKS: u64 = 4;
+const CHECK_PERIOD: Duration = Duration::from_millis(200);
+/// A longer time between two checks is a pause of this process, during which clients stop pinging.
+/// They then get as long again.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Just above an idle writer's ping interval. The upload of a delegation that may be revoked starts
+/// this early, because the revoke's deadline is fixed.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1700);
 
 struct Report {
     expires_at: Time,
-    /// The last block that may include the delegation's revoke, or the end of the wait for its move.
-    revoke_height: Height,
+    /// The end of the wait for the delegation's move, or for its last revoke.
+    retry_height: Height,
     is_move_requested: bool,
 }
 
@@ -33,13 +35,15 @@ pub(super) struct UnreachableReports {
     reports: BTreeMap<DelegationNumber, Report>,
     check_time: Time,
     decide_at: Time,
+    /// The connections whose last input precedes this time have been examined.
+    scanned_until: Time,
 }
 
 impl UnreachableReports {
     pub fn add_report(&mut self, number: DelegationNumber) {
         // The next check sets the expiry, so that a paused process does not shorten it.
         let report =
-            Report { expires_at: Time::MAX, revoke_height: Height::ZERO, is_move_requested: false };
+            Report { expires_at: Time::MAX, retry_height: Height::ZERO, is_move_requested: false };
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
 
@@ -47,75 +51,77 @@ impl UnreachableReports {
         self.reports.remove(&number);
     }
 
-    /// Runs after the block at `height`. Returns the revokes to submit. They include delegations that
-    /// are already ending, because only a revoke sets a deadline for the final checkpoint.
-    pub fn check_reports(
+    pub fn get_deadline(&self) -> Time {
+        self.check_time + CHECK_PERIOD
+    }
+
+    /// `height` is that of the feed. Returns the delegations to revoke. They include some that are
+    /// already ending, because only a revoke sets a deadline for the final checkpoint.
+    pub fn check_writers(
         &mut self,
-        (lease, height): (LeaseId, Height),
+        height: Height,
         delegations: &mut Delegations,
         channels: &Channels,
         now: Time,
-    ) -> Vec<UnreachableRevoke> {
+    ) -> Vec<DelegationIndex> {
         if now - std::mem::replace(&mut self.check_time, now) > MAX_CHECK_INTERVAL {
             self.decide_at = now + MAX_CHECK_INTERVAL;
         }
-        let mut silent: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
+        if now < self.decide_at {
+            return Vec::new();
+        }
+        self.mark_silent_delegations(delegations, channels, now);
+        let mut revoked = Vec::new();
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
             if let Some(index) = delegations.find_index(number)
                 && let delegation = &delegations[index]
-                && now >= self.decide_at
-                && height >= report.revoke_height
-                && height
-                    >= delegation.assignment.start_height + count_blocks(WRITER_SILENCE_TIMEOUT)
-                && now - channels.get_writer_contact_time(delegation) >= WRITER_SILENCE_TIMEOUT
+                && let contact_time = channels.get_writer_contact_time(delegation)
+                && height >= report.retry_height
+                && now - contact_time.max(delegation.start_time) >= WRITER_SILENCE_TIMEOUT
             {
-                report.revoke_height = height + REVOKE_VALIDITY_BLOCKS;
-                // Such an owner wants another executor, not the records. A late move is still revoked.
-                let prefers_move = delegation.terms.has_standby || delegation.terms.reassigns;
-                if prefers_move && !std::mem::replace(&mut report.is_move_requested, true) {
+                report.retry_height = height + REVOKE_RETRY_BLOCKS;
+                if prefers_move(delegation, contact_time)
+                    && !std::mem::replace(&mut report.is_move_requested, true)
+                {
                     delegations.schedule.raise_urgency(index, Urgency::Moved);
                 } else {
-                    silent.entry(delegation.owner).or_default().push(number);
+                    revoked.push(index);
                 }
+                delegations.schedule.mark_silent(index);
             }
             now < report.expires_at
         });
-        let budget = delegations.get_budget();
-        let max_length = (budget.get_max_transaction_writes() * budget.max_delegations_per_write)
-            .min(ITEMS_PER_WRITE) as usize;
-        let is_served = |owner| {
-            delegations.list_indexes().into_iter().map(|index| &delegations[index]).any(|other| {
-                other.owner == owner
-                    && now - channels.get_writer_contact_time(other) < WRITER_SILENCE_TIMEOUT / 2
-            })
-        };
-        let mut revokes = Vec::new();
-        for (owner, numbers) in silent {
-            let create_revoke = |numbers| UnreachableRevoke { lease, owner, height, numbers };
-            if numbers.len() > max_length && budget.has_slow_lists() && !is_served(owner) {
-                revokes.push(create_revoke(None));
-            } else {
-                revokes.extend(
-                    numbers.chunks(max_length).map(|list| create_revoke(Some(list.into()))),
-                );
+        revoked
+    }
+
+    /// Gives priority to the checkpoints of the delegations whose last writer has just become silent.
+    fn mark_silent_delegations(
+        &mut self,
+        delegations: &mut Delegations,
+        channels: &Channels,
+        now: Time,
+    ) {
+        let end = now - SUSPICION_TIMEOUT;
+        let period = std::mem::replace(&mut self.scanned_until, end)..end;
+        let silent = (channels.connections.iter())
+            .filter(|connection| connection.contact_time.is_some_and(|it| period.contains(&it)));
+        for (_, channel) in silent.flat_map(|connection| connection.iterate_channels()) {
+            if channel.slot.is_some()
+                && channels.get_writer_contact_time(&delegations[channel.delegation]) < end
+            {
+                delegations.schedule.mark_silent(channel.delegation);
             }
         }
-        revokes
     }
 }
 
-pub(super) fn sign_revoke(
-    config: &EngineConfig,
-    revoke: UnreachableRevoke,
-    validity_blocks: u64,
-) -> SignedTransaction {
-    let transaction = Transaction {
-        chain_id: config.chain_id,
-        signer: config.key.get_public_key(),
-        valid_until_height: revoke.height + validity_blocks,
-        nonce: 0,
-        body: Body::RevokeUnreachable(revoke),
-    };
-    transaction.sign(&config.key)
+/// An owner that asked for a standby or `reassign` wants another executor, not the records. But a
+/// successor that lost its writers from the start may have come from another unreachable executor,
+/// and a further move could return it there.
+fn prefers_move(delegation: &Delegation, contact_time: Time) -> bool {
+    let Delegation { terms, assignment, start_time, .. } = delegation;
+    (terms.has_standby || terms.reassigns)
+        && (assignment.number == assignment.origin
+            || contact_time - *start_time >= WRITER_SILENCE_TIMEOUT)
 }

@@ -10,7 +10,7 @@ use rand::{RngCore, SeedableRng};
 use crate::client::*;
 use crate::fixture::*;
 
-fn create_value(seed: u64, length: usize) -> Vec<u8> {
+pub fn create_value(seed: u64, length: usize) -> Vec<u8> {
     let mut value = vec![0; length];
     StdRng::seed_from_u64(seed).fill_bytes(&mut value);
     value
@@ -298,4 +298,48 @@ fn derives_no_commit_nonce_from_public_inputs() {
     assert!(first_nonces.len() > 2);
     assert!(first_nonces.iter().all(|nonce| !second_nonces.contains(nonce)));
     assert!(first_nonces.windows(2).all(|pair| pair[0].abs_diff(pair[1]) > 1 << 20));
+}
+
+#[test]
+fn keeps_a_share_for_periodic_checkpoints_beside_explicit_ones() {
+    for length in [3900, 30_000] {
+        let mut fixture = Fixture::new();
+        let mut matches = open_matches(&mut fixture, &[1; 61]);
+        let (quiet, busy) = matches.split_first_mut().unwrap();
+        fixture.credit = 10;
+        fixture.apply(&mut quiet.1, &encode_put(0, &create_value(0, length))).unwrap();
+        for _ in 0..12 {
+            for (_, writer) in &mut *busy {
+                fixture.apply(writer, &encode_put(0, &create_value(writer.count, 3900))).unwrap();
+                let request = ExecutorRequest::Checkpoint { channel: 0 };
+                fixture.send_requests(writer.connection, &[request]);
+            }
+            // As the leader does, grant a large checkpoint's writes once it is reported as urgent.
+            let large = &fixture.demand.backlogs.large;
+            fixture.large_credit =
+                if large.urgent_milliwrites > 0 { large.min_write_count } else { 0 };
+            fixture.run_blocks(1);
+        }
+        assert_eq!(fixture.get_info(quiet.0).committed_sequence, 1, "{length} bytes");
+    }
+}
+
+#[test]
+fn commits_a_growing_checkpoint_with_the_credit_that_it_asks_for() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 100);
+    let mut writer = fixture.open_writer(assignment);
+    let puts: Vec<_> = (0..100).map(|record| encode_put(record, &[0; 5000])).collect();
+    fixture.apply(&mut writer, &puts.concat()).unwrap();
+    fixture.run_blocks(2);
+    fixture.credit = 0;
+    for record in 0..100 {
+        let value = create_value(record.into(), 5000);
+        fixture.apply(&mut writer, &encode_put(record, &value)).unwrap();
+        fixture.run_blocks(1);
+        let PerSize { small, large } = &fixture.demand.backlogs;
+        fixture.credit = small.min_write_count + large.min_write_count;
+        let lag = writer.count - fixture.get_info(assignment).committed_sequence.0;
+        assert!(lag < 10, "{lag} transactions are uncommitted");
+    }
 }

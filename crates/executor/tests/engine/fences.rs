@@ -3,6 +3,7 @@
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
+use crate::checkpoints::create_value;
 use crate::client::*;
 use crate::fixture::*;
 use crate::standby::{PRIMARY, STANDBY, start_match};
@@ -94,4 +95,33 @@ fn commits_a_pending_fence_after_a_failover() {
     cluster.kill_executor(PRIMARY);
     cluster.run_blocks(4);
     assert_eq!(cluster.executors[STANDBY].get_info(assignment).slots[0].rank.epoch, 1);
+}
+
+#[test]
+fn commits_a_fence_without_the_transactions_that_wait_for_credit() {
+    let (mut fixture, assignment, rank) = start_first_holder();
+    let claim = SlotClaim { rank: Some(rank), ..create_claim(1, 2) };
+    let open = Open { writer: Some(claim), ..create_open(assignment) };
+    let mut writer = fixture.open_channel(open).unwrap().0;
+    fixture.credit = 1;
+    fixture.apply(&mut writer, &encode_put(0, &create_value(0, 15_000))).unwrap();
+    let (mut writer, _) = fixture.open_with_fence(create_holder_open(assignment, 2, None)).unwrap();
+    let info = fixture.get_info(assignment);
+    assert_eq!((info.committed_sequence, info.slots[0].rank.epoch), (Sequence(0), 1));
+
+    // The epochs follow with the transactions.
+    fixture.apply(&mut writer, &encode_put(0, &create_value(1, 15_000))).unwrap();
+    fixture.send_requests(writer.connection, &[ExecutorRequest::Checkpoint { channel: 0 }]);
+    fixture.credit = 10;
+    fixture.run_blocks(2);
+    assert_eq!(fixture.get_info(assignment).slots[0].epoch_starts, [0, 1]);
+
+    fixture.credit = 1;
+    fixture.apply(&mut writer, &encode_put(0, &create_value(2, 15_000))).unwrap();
+    fixture.open_with_fence(create_holder_open(assignment, 3, None)).unwrap();
+    assert_eq!(fixture.engine.get_status(fixture.now).counters.failed_checkpoints, 0);
+    let successor = revert_and_resume(&mut fixture, assignment);
+    let second_rank = HolderRank { epoch: 1, ..rank };
+    let result = fixture.open_channel(create_holder_open(successor, 2, Some(second_rank)));
+    assert_eq!(result.err(), Some(Error::Displaced));
 }

@@ -11,6 +11,8 @@ use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId, encode_
 use leasehold_protocol::*;
 use leasehold_runtime::CompileError;
 
+use crate::link::Link;
+
 pub const CHAIN_ID: ChainId = ChainId([7; 8]);
 pub const CAPACITY_BYTES: u64 = 32 * 1024 * 1024;
 const TRAINING_BYTES: u64 = 10_000;
@@ -50,6 +52,11 @@ pub struct Fixture {
     /// Commits are kept in `held_commits` instead of entering a block.
     pub holds_commits: bool,
     pub holds_feed: bool,
+    pub link: Link,
+    /// The queries for a module, in order.
+    pub module_reads: Vec<Query>,
+    /// No voter answers those.
+    pub holds_modules: bool,
     /// No voter supplies the state of a new delegation.
     pub holds_grants: bool,
     pub grant_read_count: usize,
@@ -131,6 +138,9 @@ impl Fixture {
             connect_attempts: Vec::new(),
             holds_commits: false,
             holds_feed: false,
+            link: Link::default(),
+            module_reads: Vec::new(),
+            holds_modules: false,
             holds_grants: false,
             grant_read_count: 0,
             max_grant_read_count: usize::MAX,
@@ -183,7 +193,7 @@ impl Fixture {
                     false => job.run(),
                 });
             }
-            let deadline = self.engine.get_deadline();
+            let deadline = self.engine.get_deadline().min(self.link.get_deadline());
             if deadline > end {
                 break;
             }
@@ -266,9 +276,14 @@ impl Fixture {
     }
 
     fn exchange_messages(&mut self) {
-        while let Some(action) = self.engine.poll_ledger_action() {
+        loop {
+            while let Some((node, request)) = self.link.poll_request(self.now) {
+                self.handle_request(node, request);
+            }
+            let Some(action) = self.engine.poll_ledger_action() else { break };
             match action {
                 LedgerAction::Connect(node) => {
+                    self.link.reset_connection(node, self.now);
                     self.feed.take_if(|feed| feed.0 == node);
                     self.connect_attempts.push(node);
                     if !self.is_partitioned
@@ -283,7 +298,9 @@ impl Fixture {
                 LedgerAction::Send(node, _) if self.cut_voters.contains(&node) => {}
                 LedgerAction::Send(_, request)
                     if encode_value(&request).len() > self.max_message_bytes[0] => {}
-                LedgerAction::Send(node, request) => self.handle_request(node, request),
+                LedgerAction::Send(node, request) => {
+                    self.link.send_request(node, request, self.now)
+                }
             }
         }
         while !self.is_partitioned
@@ -303,6 +320,12 @@ impl Fixture {
 
     fn handle_request(&mut self, node: NodeIndex, request: LedgerRequest) {
         let height = self.get_height(node);
+        if let LedgerRequest::Query { query: query @ Query::ModulePart { .. }, .. } = &request {
+            self.module_reads.push(query.clone());
+            if self.holds_modules {
+                return;
+            }
+        }
         let response = match request {
             LedgerRequest::Status { id } => {
                 let status = NodeStatus {
@@ -335,6 +358,7 @@ impl Fixture {
                 let digest = SignaturePurpose::Connection.compute_digest(&[node as u8; 16]);
                 create_key(2).get_public_key().verify_digest(&digest, &proof).unwrap();
                 self.feed = Some((node, id, lease, after_height));
+                self.transfers = Transfers::default();
                 return;
             }
             LedgerRequest::Authenticate(_) => return,
@@ -364,7 +388,8 @@ impl Fixture {
             LedgerRequest::Commit { id, .. }
                 if node != self.leader
                     && self.stalled_voter.is_none()
-                    && self.cut_voters.is_empty() =>
+                    && self.cut_voters.is_empty()
+                    && self.link.max_request_bytes.is_none() =>
             {
                 LedgerResponse::Received { id }
             }
@@ -401,6 +426,7 @@ impl Fixture {
             }
             LedgerRequest::Demand(demand) => return self.demand = demand,
             LedgerRequest::Cancel { id } => {
+                self.transfers.cancel_commit(id);
                 return self.feed = self.feed.filter(|feed| feed.1 != id);
             }
             LedgerRequest::Watch { .. } | LedgerRequest::Operate { .. } => {

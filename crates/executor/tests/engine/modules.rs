@@ -156,3 +156,36 @@ fn refuses_replay_on_a_match_with_a_program() {
     let open = wire::Open { replays: true, ..create_open(assignment) };
     assert_eq!(cluster.executors[0].open_channel(open).err(), Some(Error::program_replay()));
 }
+
+#[test]
+fn leaves_a_match_resumable_once_no_host_can_run_its_program() {
+    let mut cluster = Cluster::new(3);
+    cluster.executors.iter_mut().for_each(|executor| executor.fails_compilations = true);
+    let module = assemble_counter();
+    let mut assignment = start_match(&mut cluster, &module, create_match("m", &module, None));
+    cluster.run_blocks(40);
+    let mut leases = vec![assignment.lease];
+    while let Continuation::Successor(successor) =
+        cluster.executors[0].get_info(assignment).end.expect("each has ended").continuation
+    {
+        assignment = successor;
+        leases.push(successor.lease);
+    }
+    leases.sort();
+    assert_eq!(leases, [1, 2, 3].map(LeaseId));
+}
+
+#[test]
+fn reads_a_module_in_short_ranges_and_does_not_repeat_a_slow_read() {
+    let mut cluster = Cluster::new(1);
+    cluster.executors[0].holds_modules = true;
+    let module = assemble_counter();
+    start_match(&mut cluster, &module, create_match("m", &module, None));
+    cluster.run_blocks(15);
+    let reads = &cluster.executors[0].module_reads;
+    assert!(matches!(reads[..], [Query::ModulePart { length: ..=2048, .. }]), "{reads:?}");
+    cluster.executors[0].elect_leader(0);
+    cluster.executors[0].holds_modules = false;
+    cluster.run_blocks(4);
+    assert_eq!(cluster.executors[0].module_reads.len(), 2);
+}

@@ -177,6 +177,9 @@ fn prepare_checkpoint(
         .filter(|row| row.is_active() && row.assignment.lease == lease)
         .ok_or(Error::StaleDelegation(checkpoint.delegation))?;
     let checkpoint = &*checkpoint.unfold_base(base.sequence);
+    if accepts_fences && checkpoint.is_fence() {
+        return prepare_fence(height, base, checkpoint);
+    }
     check_progress(height, base, checkpoint, accepts_fences)?;
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
     let decode = |records: &RecordSet| models.decode_checkpoint(lease, checkpoint, records);
@@ -224,6 +227,36 @@ fn prepare_checkpoint(
         row: row.into_shared(),
         change,
         locks,
+    })
+}
+
+/// Raises the ranks of slots, so that an open need not wait for the delegation's transactions.
+fn prepare_fence(
+    height: Height,
+    base: &SharedRow<Delegation>,
+    checkpoint: &Checkpoint,
+) -> Result<PreparedCheckpoint, Error> {
+    let is_valid = |SlotUpdate { slot, count, new_epochs }: &SlotUpdate| {
+        let old = base.slots.iter().find(|state| state.slot == *slot);
+        *count == old.map_or(0, |state| state.count)
+            && new_epochs.as_ref().map(|&(_, rank)| rank) > old.map(|state| state.rank)
+    };
+    if checkpoint.base_sequence != base.sequence || !checkpoint.slots.iter().all(is_valid) {
+        return Err(Error::Invalid(format!(
+            "the fence of delegation {} must have base sequence {} and each slot's committed count, \
+             and raise each slot's rank",
+            checkpoint.delegation, base.sequence
+        )));
+    }
+    let slots = update_slots(&base.slots, &checkpoint.slots)?;
+    let row = Delegation { committed_height: height, slots, ..base.row.clone() };
+    Ok(PreparedCheckpoint {
+        base: base.clone(),
+        value_growth: 0,
+        charges: (row.lineage.owner, (&base.row).into(), (&row).into()),
+        change: DelegationChange::new(&row, ChangedRecords::Values(Vec::new())),
+        row: row.into_shared(),
+        locks: None,
     })
 }
 

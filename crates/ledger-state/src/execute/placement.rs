@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use leasehold_protocol::{Affinity, DelegationNumber, Error, LeaseId, Placement};
+use leasehold_protocol::{
+    Affinity, BlockVersion, DelegationNumber, Error, HOST_FAILURE_PREFIX, LeaseId, Placement,
+};
 
 use super::ranking::{Candidate, LeaseRanking, Pool, Size};
 use super::{PendingBlock, create_overload_error};
 use crate::State;
-use crate::delegation::Delegation;
+use crate::delegation::{Delegation, MAX_FAILED_LEASES};
 
 /// Loads change slowly, so a refusal for load is not worth an earlier retry.
 const SATURATED_RETRY_MS: u32 = 1000;
@@ -38,6 +40,8 @@ struct Search<'a> {
     /// If false, the predecessor's lease is chosen if no other has capacity.
     excludes_predecessor: bool,
     failed_leases: &'a [LeaseId],
+    /// The same for `failed_leases`.
+    excludes_failed: bool,
 }
 
 /// Why a pool has no lease for a delegation.
@@ -58,12 +62,14 @@ impl<'a> Search<'a> {
             predecessor: Some(row.assignment.lease),
             failed_leases: row.get_program_error().map_or(&[], |_| &row.locality.failed_leases),
             excludes_predecessor: false,
+            excludes_failed: false,
         }
     }
 
     fn has_capacity(&self, candidate: &Candidate) -> bool {
         self.size.value_bytes <= candidate.free.value_bytes
             && !(self.excludes_predecessor && Some(candidate.id) == self.predecessor)
+            && !(self.excludes_failed && self.failed_leases.contains(&candidate.id))
     }
 
     fn is_preferred(&self, candidate: &Candidate) -> bool {
@@ -153,6 +159,7 @@ impl PendingBlock {
             predecessor: None,
             failed_leases: &[],
             excludes_predecessor: false,
+            excludes_failed: false,
         })
     }
 
@@ -170,6 +177,13 @@ impl PendingBlock {
         let (row, placement) = (self.get_row(number), Placement::default());
         let request = PlacementRequest::new(&placement);
         let search = Search { excludes_predecessor: true, ..Search::for_successor(&request, &row) };
+        // Otherwise a program that no host can load would move for ever, with its records locked.
+        let excludes_failed = self.state.uses_rules_of(BlockVersion::Five)
+            && row.get_program_error().is_some_and(|it| it.starts_with(HOST_FAILURE_PREFIX));
+        if excludes_failed && search.failed_leases.len() >= MAX_FAILED_LEASES {
+            return None;
+        }
+        let search = Search { excludes_failed, ..search };
         let unpaced = Search { size: Size { grant_bytes: 0, ..search.size }, ..search };
         [search, unpaced].into_iter().find_map(|search| self.choose_lease(search).ok())
     }

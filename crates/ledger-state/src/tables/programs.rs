@@ -61,6 +61,20 @@ impl State {
         part.ok_or_else(|| Error::NotFound(format!("program {hash} of principal {owner}")))
     }
 
+    /// The range ends with the part that contains `offset` at the latest.
+    pub(crate) fn read_module_range(
+        &self,
+        owner: PrincipalId,
+        hash: ProgramHash,
+        offset: usize,
+        length: usize,
+    ) -> Result<Bytes, Error> {
+        let index = u8::try_from(offset / MODULE_PART_BYTES).unwrap_or(u8::MAX);
+        let part = self.read_module_part(owner, hash, index)?;
+        let start = part.len().min(offset % MODULE_PART_BYTES);
+        Ok(part.slice(start..start + length.min(part.len() - start)))
+    }
+
     pub fn iterate_programs(&self) -> impl Iterator<Item = (PrincipalId, ProgramInfo)> {
         let owners = self.principals.iterate_rows().map(|principal| principal.id);
         owners.flat_map(|owner| self.list_programs(owner).into_iter().map(move |it| (owner, it)))

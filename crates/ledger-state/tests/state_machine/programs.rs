@@ -21,8 +21,9 @@ fn a_program_survives_a_snapshot_and_is_only_its_owners_until_no_match_needs_it(
 
     let mut ledger =
         Ledger::from_state(State::read_snapshot(&write_snapshot(&ledger.state)[..]).unwrap());
-    let parts = [0, 1].map(|index| {
-        match ledger.answer_query(Query::ModulePart { owner: OWNER_ID, hash, index }) {
+    let parts = [(0, 5), (5, u32::MAX), (limits::MODULE_PART_BYTES as u32, u32::MAX)];
+    let parts = parts.map(|(offset, length)| {
+        match ledger.answer_query(Query::ModulePart { owner: OWNER_ID, hash, offset, length }) {
             Answer::ModulePart(part) => part,
             answer => panic!("expected ModulePart, not {answer:?}"),
         }

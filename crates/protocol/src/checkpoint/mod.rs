@@ -104,6 +104,37 @@ pub fn truncate_checksum(checksum: u64) -> [u8; 4] {
 }
 
 impl Checkpoint {
+    /// Returns a checkpoint that changes only the ranks of `slots`, which have no new epoch starts.
+    pub fn create_fence(
+        delegation: DelegationNumber,
+        base_sequence: Sequence,
+        slots: Vec<SlotUpdate>,
+    ) -> Self {
+        Self {
+            delegation,
+            base_sequence,
+            transaction_count: 0,
+            last_tick: 0,
+            program_status: None,
+            slots,
+            checksum: [0; 4],
+            ending: None,
+            key_changes: None,
+            model: None,
+            delta: Bytes::new(),
+        }
+    }
+
+    /// Whether this has the form of [`Self::create_fence`].
+    pub fn is_fence(&self) -> bool {
+        let has_only_rank =
+            |update: &SlotUpdate| update.new_epochs.as_ref().is_some_and(|it| it.0.is_empty());
+        self.transaction_count == 0
+            && !self.slots.is_empty()
+            && self.slots.iter().all(has_only_rank)
+            && *self == Self::create_fence(self.delegation, self.base_sequence, self.slots.clone())
+    }
+
     pub fn get_sequence(&self) -> Sequence {
         self.base_sequence.saturating_add(self.transaction_count)
     }

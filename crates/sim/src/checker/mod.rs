@@ -105,14 +105,14 @@ impl Checker {
             );
             let active = self.list_active_delegations().iter();
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
-            self.check_automatic_revokes(&infos, counters);
+            let transactions = self.decode_transactions(&block);
+            self.check_automatic_revokes(&infos, &transactions, counters);
             self.check_failovers(&infos);
             self.timers.check_block(&block);
             infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_delegations(now, counters);
             self.check_placement(counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
-            let transactions = self.decode_transactions(&block);
             self.model.check_block(&previous_state, (&block, &transactions), counters);
         }
         // A live lease's executor may need any of these blocks, from any node.

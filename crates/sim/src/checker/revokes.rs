@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_client_core::HandleId;
-use leasehold_protocol::{DelegationInfo, DelegationNumber, EndReason, Height};
+use leasehold_protocol::{Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height};
 
 use super::Checker;
 use crate::cluster::{ProcessIndex, parse_executor_name};
 use crate::context::Counters;
 
-/// A revoke is included at most this many blocks after the executor decided on it.
-const DECISION_BLOCKS: u64 = 5;
+/// The executor decides on a revoke at most this many blocks after the height that it names.
+const DECISION_BLOCKS: u64 = 1;
 /// A fault can cause a revoke for this many blocks: the client's backoff, and the report's lifetime.
 const REPORT_BLOCKS: u64 = 45;
 
@@ -102,6 +102,7 @@ impl Checker {
     pub(super) fn check_automatic_revokes(
         &self,
         infos: &[DelegationInfo],
+        transactions: &[(Body, Effect)],
         counters: &mut Counters,
     ) {
         let RevokeHistory { explicit_origins, writers, outage_heights, .. } = &self.revokes;
@@ -115,10 +116,12 @@ impl Checker {
             };
             if revoke_height == self.get_height() {
                 *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
+                let decision_height = find_decision_height(info, transactions)
+                    .expect("an executor's revoke started the revocation");
                 let served = writers.iter().find(|(_, writer)| {
                     (writer.delegation, writer.executor)
                         == (number, parse_executor_name(&info.executor))
-                        && writer.height + DECISION_BLOCKS < revoke_height
+                        && writer.height + DECISION_BLOCKS < decision_height
                 });
                 assert!(
                     served.is_none(),
@@ -139,4 +142,20 @@ impl Checker {
             }
         }
     }
+}
+
+/// Returns the height that the executor's revoke of the delegation names.
+fn find_decision_height(info: &DelegationInfo, transactions: &[(Body, Effect)]) -> Option<Height> {
+    transactions.iter().find_map(|(body, _)| match body {
+        Body::RevokeUnreachable(revoke)
+            if revoke.owner == info.owner
+                && (revoke.numbers.as_ref())
+                    .map_or(revoke.lease == info.assignment.lease, |numbers| {
+                        numbers.contains(&info.assignment.number)
+                    }) =>
+        {
+            Some(revoke.height)
+        }
+        _ => None,
+    })
 }

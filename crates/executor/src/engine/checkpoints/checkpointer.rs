@@ -3,22 +3,25 @@
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::{BLOCK_TIME, MAX_LEASE_TTL_BLOCKS, MAX_VALIDITY_BLOCKS};
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_COMMIT_VALIDITY_BLOCKS, MAX_LEASE_TTL_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Budget, Commit, Height, LeaseId, SizeClass, Time, Transaction, WriteCredit,
+    Body, Budget, Checkpoint, Commit, Height, LeaseId, PerSize, SizeClass, Time, Transaction,
+    WriteCredit,
 };
 use rand::RngCore;
 use rand::rngs::StdRng;
 
-use super::commits::{Commits, SentCheckpoint, SentCommit};
+use super::commits::{Commits, SentCheckpoint, SentCommit, find_priority};
 use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
 use super::pacer::Pacer;
 use super::packer::{CheckpointSize, Packer, count_minimum_writes};
 use crate::engine::clients::gate::{Gate, Gates};
 use crate::engine::ledger::lease::Renewal;
 use crate::engine::ledger::model_reader::ModelReader;
+use crate::engine::ledger::uplink::{PACKET_BYTES, UploadClass, UploadPriority};
 use crate::engine::ledger::voters::Voters;
+use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::Delegations;
 use crate::engine::state::schedule::{Candidate, Schedule, rank_candidates};
 use crate::engine::{Counters, EngineConfig};
@@ -63,14 +66,42 @@ pub(in crate::engine) struct CommitContext<'a> {
 }
 
 impl CommitContext<'_> {
-    /// Returns the credit that the link can carry. More would be lost to the other executors.
-    fn count_uplink_writes(&self, min_write_count: u32) -> u32 {
+    /// Returns the credit for `class` that the link can carry. More would be lost to the other
+    /// executors. Checkpoints with a deadline overtake the link's queue, so they always get theirs.
+    fn count_uplink_writes(&self, class: SizeClass, minimum: MinimumCredit) -> u32 {
         let max_write_bytes = self.delegations.get_budget().max_write_bytes as usize;
-        match self.voters.uplink.get_block_bytes() {
+        let write_count = match self.voters.uplink.get_block_bytes(class) {
             None => u32::MAX,
             Some(0) => 0,
-            Some(byte_count) => min_write_count.max(byte_count.div_ceil(max_write_bytes) as u32),
-        }
+            Some(bytes) => minimum.first_writes.max(bytes.div_ceil(max_write_bytes) as u32),
+        };
+        write_count.max(minimum.deadline_writes)
+    }
+}
+
+/// What one size class needed at the last report, in writes.
+#[derive(Clone, Copy, Default)]
+struct MinimumCredit {
+    /// For the first checkpoint in line.
+    first_writes: u32,
+    /// For the checkpoints of revoked and silent delegations.
+    deadline_writes: u32,
+}
+
+/// Keeps checkpoints in separate commits, so that a large one neither delays a more urgent one on a
+/// slow link, nor takes a small one along when it is lost again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct IsolationKey {
+    priority: UploadPriority,
+    size: SizeClass,
+    /// Its last commit was lost, and it fills a packet by itself.
+    is_suspect: bool,
+}
+
+impl IsolationKey {
+    /// A commit counts only once all of it has arrived, which may be after the deadline.
+    fn has_own_commit(self) -> bool {
+        (self.priority, self.size) == (UploadPriority::Deadline, SizeClass::Large)
     }
 }
 
@@ -102,6 +133,9 @@ struct Plan {
     estimated_milliwrites: u32,
     oversized_count: u32,
     packer: Packer,
+    /// That of the last checkpoint in `packer`.
+    isolation_key: Option<IsolationKey>,
+    has_large_checkpoint: bool,
 }
 
 impl Plan {
@@ -119,6 +153,8 @@ impl Plan {
             estimated_milliwrites: 0,
             oversized_count: 0,
             packer: Packer::default(),
+            isolation_key: None,
+            has_large_checkpoint: false,
         }
     }
 
@@ -169,9 +205,9 @@ pub(in crate::engine) struct Checkpointer {
     /// Is added to `START_MARGIN`.
     extra_margin: Duration,
     next_demand_at: Time,
-    /// The sums over the backlogs of the last report.
+    /// The sum over the backlogs of the last report.
     demand_milliwrites: u64,
-    min_write_count: u32,
+    minimum_credits: PerSize<MinimumCredit>,
 }
 
 impl Checkpointer {
@@ -215,10 +251,16 @@ impl Checkpointer {
         for bucket in &mut demand.backlogs.small.periodic {
             bucket.milliwrites -= bucket.milliwrites * u64::from(self.overestimate_percent) / 100;
         }
-        (self.demand_milliwrites, self.min_write_count) = (0, 0);
-        for backlog in [&mut demand.backlogs.small, &mut demand.backlogs.large] {
-            backlog.limit_writes(context.count_uplink_writes(backlog.min_write_count));
-            self.min_write_count += backlog.min_write_count;
+        self.demand_milliwrites = 0;
+        for class in SizeClass::ALL {
+            let backlog = &mut demand.backlogs[class];
+            let deadline_writes = match u32::try_from(backlog.revoked_milliwrites) {
+                Ok(0) => 0,
+                milliwrites => count_minimum_writes(&budget, milliwrites.unwrap_or(u32::MAX / 2)),
+            };
+            let minimum = MinimumCredit { first_writes: backlog.min_write_count, deadline_writes };
+            self.minimum_credits[class] = minimum;
+            backlog.limit_writes(context.count_uplink_writes(class, minimum));
             self.demand_milliwrites += backlog.urgent_milliwrites
                 + backlog.periodic.iter().map(|bucket| bucket.milliwrites).sum::<u64>();
         }
@@ -232,7 +274,12 @@ impl Checkpointer {
         if let Some(plan) = self.plan.take() {
             self.finish_plan(context, plan);
         }
-        let write_count = credit.write_count.min(context.count_uplink_writes(self.min_write_count));
+        let [small_writes, large_writes] = [SizeClass::Small, SizeClass::Large].map(|class| {
+            let minimum = self.minimum_credits[class];
+            let has_demand = class == SizeClass::Small || minimum.first_writes > 0;
+            if has_demand { context.count_uplink_writes(class, minimum) } else { 0 }
+        });
+        let write_count = credit.write_count.min(small_writes.saturating_add(large_writes));
         let deadline = context.now + Duration::from_micros(credit.deadline_in_us.into())
             - context.voters.get_leader_round_trip();
         let duration =
@@ -247,7 +294,7 @@ impl Checkpointer {
         });
         self.lead_time = START_MARGIN + duration.unwrap_or_default();
         let plan = Plan {
-            large_write_count: credit.large_write_count,
+            large_write_count: credit.large_write_count.min(large_writes),
             ..Plan::new(credit.height, write_count, pacer)
         };
         self.plan = (write_count > 0).then_some(plan);
@@ -266,7 +313,8 @@ impl Checkpointer {
             return;
         };
         // A publication is one message, which renewals cannot overtake.
-        if context.voters.uplink.estimate_upload_time(encoding.len()) > MAX_PUBLICATION_TIME {
+        if context.voters.uplink.estimate_upload_time(encoding.len(), false) > MAX_PUBLICATION_TIME
+        {
             return;
         }
         context.counters.published_model_bytes += encoding.len() as u64;
@@ -296,11 +344,6 @@ impl Checkpointer {
         // It may be too late for the next block, so it counts as pending for one more.
         let pacer = Pacer::create_immediate(context.now);
         let mut plan = Plan { is_renewal: true, ..Plan::new(ledger_height + 2, 1, pacer) };
-        if self.commits.upload.is_stalled() {
-            return tracing::warn!(
-                "not renewing the lease, because checkpoints do not reach the ledger"
-            );
-        }
         self.seal_commit(context, &mut plan);
     }
 
@@ -380,33 +423,61 @@ impl Checkpointer {
         let barrier = gate.and_then(Gate::find_barrier);
         // No commit waits for a standby that has stalled.
         let is_blocked = barrier.is_some() && gate.is_some_and(|gate| gate.is_stalled);
-        if is_blocked || !self.commits.upload.permits_checkpoint(number) {
+        if is_blocked {
             return 0;
         }
-        let (mut checkpoint, state) =
-            delegation.committed.encode_checkpoint(&delegation.machine, &mut self.modeler, &budget);
-        checkpoint.program_status = delegation.to_program_status(context.delegations.clock);
-        let work_bytes = CHECKPOINT_BYTES + delegation.get_value_bytes();
+        let Delegation { committed, machine, assignment, .. } = delegation;
+        let fence = (context.delegations.schedule.is_fence_alone(index, urgency))
+            .then(|| committed.encode_fence(machine, assignment))
+            .flatten();
+        let is_fence = fence.is_some();
+        let (mut checkpoint, state) = fence.unwrap_or_else(|| {
+            let (checkpoint, state) =
+                committed.encode_checkpoint(machine, &mut self.modeler, &budget);
+            let program_status = delegation.to_program_status(context.delegations.clock);
+            (Checkpoint { program_status, ..checkpoint }, state)
+        });
+        let work_bytes = CHECKPOINT_BYTES + if is_fence { 0 } else { delegation.get_value_bytes() };
         context.counters.modeled_checkpoints += u64::from(checkpoint.model.is_some());
         if context.delegations.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(delegation.move_ending.clone());
         }
         let size = CheckpointSize::new(&checkpoint);
-        context.delegations.schedule.set_cost(index, size.count_milliwrites(&budget));
-        if plan.packer.is_oversized_with(&budget, size) {
+        let milliwrites = size.count_milliwrites(&budget);
+        if !is_fence {
+            context.delegations.schedule.set_cost(index, milliwrites);
+        }
+        let key = IsolationKey {
+            priority: urgency.into(),
+            size: SizeClass::classify(milliwrites),
+            is_suspect: checkpoint.delta.len() >= PACKET_BYTES
+                && self.commits.upload.has_expired(number),
+        };
+        let must_isolate = plan.isolation_key.is_some_and(|last| {
+            last.is_suspect != key.is_suspect
+                || (context.voters.uplink.is_slow() && (last != key || key.has_own_commit()))
+        });
+        if must_isolate || plan.packer.is_oversized_with(&budget, size) {
             self.seal_commit(context, plan);
         }
         if plan.packer.count_writes_with(&budget, size) > plan.get_step_writes() {
             plan.oversized_count += 1;
+            if !is_fence {
+                let max_milliwrites = (budget.get_max_transaction_writes() - 1) * 1000;
+                let schedule = &mut context.delegations.schedule;
+                schedule.record_miss(index, candidate.milliwrites, max_milliwrites);
+            }
             return work_bytes;
         }
-        context.delegations.start_checkpoint(
-            index,
-            urgency,
-            checkpoint.ending.as_ref(),
-            context.now,
-        );
+        if is_fence {
+            context.delegations.schedule.start_fence(index);
+        } else {
+            let ending = checkpoint.ending.as_ref();
+            context.delegations.start_checkpoint(index, urgency, ending, context.now);
+        }
         plan.estimated_milliwrites += candidate.milliwrites;
+        plan.isolation_key = Some(key);
+        plan.has_large_checkpoint |= key.size == SizeClass::Large;
         let incarnation = context.delegations.get_incarnation(index);
         plan.packer.push_checkpoint(
             checkpoint,
@@ -421,9 +492,13 @@ impl Checkpointer {
     }
 
     fn seal_commit(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) {
+        // The first commit of several checkpoints expires soon, so that a loss separates them.
+        let assumes_slow_link = (plan.packer.states.len() == 1 && plan.has_large_checkpoint)
+            || plan.isolation_key.is_some_and(|key| key.is_suspect);
+        let (uplink, byte_count) = (&context.voters.uplink, plan.packer.get_byte_count());
         let upload_time = match plan.is_renewal {
             true => Duration::ZERO,
-            false => context.voters.uplink.estimate_upload_time(plan.packer.get_byte_count()),
+            false => uplink.estimate_upload_time(byte_count, assumes_slow_link),
         };
         let Packer { checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
         // The ledger infers a checkpoint's term from `reference_height`. One that was packed before
@@ -437,12 +512,24 @@ impl Checkpointer {
             context;
         // A plan can outlast its block, and a commit that has expired would never be resolved.
         let target_height = plan.target_height.max(reference_height + 1);
-        let upload_blocks = upload_time.div_duration_f64(BLOCK_TIME) as u64;
-        let valid_until_height = (target_height + VALIDITY_BLOCKS + upload_blocks)
-            .min((reference_height + MAX_VALIDITY_BLOCKS).max(target_height));
+        let factors = states.iter().map(|it| self.commits.upload.get_validity_factor(it.number));
+        let validity_blocks = VALIDITY_BLOCKS
+            + upload_time.div_duration_f64(BLOCK_TIME) as u64
+            + context.voters.uplink.count_round_trip_blocks();
+        let valid_until_height = (target_height + validity_blocks * factors.max().unwrap_or(1))
+            .min((reference_height + MAX_COMMIT_VALIDITY_BLOCKS).max(target_height));
         // A renewal that a slow link has delayed still extends the lease.
         let min_blocks = if plan.is_renewal { MAX_LEASE_TTL_BLOCKS } else { 0 };
         let valid_until_height = valid_until_height.max(reference_height + min_blocks);
+        plan.isolation_key = None;
+        let is_large = std::mem::take(&mut plan.has_large_checkpoint);
+        let class = UploadClass {
+            priority: match plan.is_renewal {
+                true => UploadPriority::Renewal,
+                false => find_priority(&states, context.delegations).unwrap_or_default(),
+            },
+            size: if is_large { SizeClass::Large } else { SizeClass::Small },
+        };
         let intake_limit = context.voters.loader.get_intake_limit();
         let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
         let transaction = Transaction {
@@ -474,7 +561,7 @@ impl Checkpointer {
             valid_until_height,
             intake_limit,
             commit_lag_ms,
-            is_renewal: plan.is_renewal,
+            class,
             renewal: Renewal { send_time: context.now, reference_height, is_draining },
             checkpoints: states,
             barriers,

@@ -8,9 +8,14 @@ use super::refusals::{RefusalMonitor, is_content_error};
 use super::upload::UploadMonitor;
 use crate::engine::clients::gate::{Barrier, Gates};
 use crate::engine::ledger::lease::Renewal;
+use crate::engine::ledger::uplink::{PACKET_BYTES, UploadClass, UploadPriority};
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::committed::PendingState;
 use crate::engine::state::delegations::{Delegations, Incarnation};
+use crate::engine::state::schedule::Urgency;
+
+/// A commit that is valid for longer is repeated after this many blocks, as a shorter one is replaced.
+const RESEND_BLOCKS: u64 = 4;
 
 pub(in crate::engine) struct SentCheckpoint {
     pub number: DelegationNumber,
@@ -25,12 +30,30 @@ pub(in crate::engine) struct SentCommit {
     pub valid_until_height: Height,
     pub intake_limit: u64,
     pub commit_lag_ms: u32,
-    /// The commit needs no credit.
-    pub is_renewal: bool,
+    pub class: UploadClass,
     pub renewal: Renewal,
     pub checkpoints: Vec<SentCheckpoint>,
     /// The commit is not sent until the standbys have the entries behind its checkpoints.
     pub barriers: Vec<Barrier>,
+}
+
+impl From<Urgency> for UploadPriority {
+    fn from(urgency: Urgency) -> Self {
+        match urgency {
+            Urgency::Silent | Urgency::Revoked => Self::Deadline,
+            Urgency::Final => Self::Final,
+            _ => Self::Normal,
+        }
+    }
+}
+
+/// Returns `None` if the delegations of all `checkpoints` have left.
+pub(super) fn find_priority(
+    checkpoints: &[SentCheckpoint],
+    delegations: &Delegations,
+) -> Option<UploadPriority> {
+    let indexes = checkpoints.iter().filter_map(|it| delegations.find_incarnation(it.incarnation));
+    indexes.map(|index| delegations.schedule.get_upload_urgency(index).into()).max()
 }
 
 struct Transmission {
@@ -39,13 +62,15 @@ struct Transmission {
     is_refused: bool,
     /// A refusal concerned the commit's content.
     is_invalid: bool,
+    /// The blocks that it has missed since a voter last received all of it.
+    missed_blocks: u64,
 }
 
 impl Transmission {
     fn send_request(&self, voters: &mut Voters, now: Time) {
-        let SentCommit { encoding, is_renewal, barriers, .. } = &self.commit;
+        let SentCommit { encoding, class, barriers, .. } = &self.commit;
         if barriers.is_empty() {
-            voters.send_commit(self.request_id, encoding.clone(), *is_renewal, now);
+            voters.send_commit(self.request_id, encoding.clone(), *class, now);
         }
     }
 }
@@ -62,8 +87,13 @@ pub(in crate::engine) struct Commits {
 impl Commits {
     pub fn send_commit(&mut self, voters: &mut Voters, commit: SentCommit, now: Time) {
         let request_id = voters.allocate_request_id();
-        let transmission =
-            Transmission { commit, request_id, is_refused: false, is_invalid: false };
+        let transmission = Transmission {
+            commit,
+            request_id,
+            is_refused: false,
+            is_invalid: false,
+            missed_blocks: 0,
+        };
         transmission.send_request(voters, now);
         self.transmissions.push(transmission);
     }
@@ -76,10 +106,16 @@ impl Commits {
         }
     }
 
-    /// Sends the refused commits again, or all of them to a new leader.
+    /// Sends the refused and the lost commits again, or all of them to a new leader.
     pub fn resend_commits(&mut self, voters: &mut Voters, is_new_leader: bool, now: Time) {
+        if is_new_leader {
+            // A large commit may be what blocked the previous connection.
+            self.transmissions.sort_by_key(|it| it.commit.encoding.len() >= PACKET_BYTES);
+        }
         for transmission in &mut self.transmissions {
-            if std::mem::take(&mut transmission.is_refused) || is_new_leader {
+            let is_lost = transmission.missed_blocks > RESEND_BLOCKS;
+            if std::mem::take(&mut transmission.is_refused) || is_lost || is_new_leader {
+                transmission.missed_blocks = 0;
                 transmission.send_request(voters, now);
             }
         }
@@ -122,6 +158,47 @@ impl Commits {
         Some(commit)
     }
 
+    /// Reorders the commits that wait for the link, and drops those whose delegations have left.
+    pub fn update_uploads(&mut self, voters: &mut Voters, delegations: &Delegations) {
+        for Transmission { commit, request_id, .. } in &mut self.transmissions {
+            if !commit.checkpoints.is_empty() && voters.uplink.is_queued(*request_id) {
+                match find_priority(&commit.checkpoints, delegations) {
+                    Some(priority) => {
+                        commit.class.priority = priority;
+                        voters.uplink.set_priority(*request_id, priority);
+                    }
+                    None => voters.uplink.cancel_commit(*request_id),
+                }
+            }
+        }
+    }
+
+    /// Counts the block at `height` against each commit that has missed it for no known reason.
+    pub fn count_stalls(
+        &mut self,
+        Voters { uplink, .. }: &Voters,
+        delegations: &Delegations,
+        height: Height,
+        now: Time,
+    ) {
+        for Transmission { commit, request_id, is_refused, .. } in &self.transmissions {
+            let is_late = height >= commit.target_height + uplink.count_round_trip_blocks();
+            let is_blocked =
+                commit.encoding.len() < PACKET_BYTES && uplink.is_behind_other(*request_id);
+            if !is_late || is_blocked || *is_refused || !commit.barriers.is_empty() {
+                continue;
+            }
+            let is_progressing = uplink.is_progressing(*request_id, now);
+            for sent in &commit.checkpoints {
+                if is_progressing {
+                    self.upload.record_progress(sent.number);
+                } else if delegations.find_incarnation(sent.incarnation).is_some() {
+                    self.upload.record_stall(sent.number);
+                }
+            }
+        }
+    }
+
     /// Reschedules the checkpoints of the commits that no block after `height` can include.
     /// Returns the number of those commits.
     pub fn release_expired(
@@ -129,8 +206,20 @@ impl Commits {
         voters: &mut Voters,
         delegations: &mut Delegations,
         height: Height,
-        now: Time,
     ) -> u64 {
+        for sent in self.transmissions.iter_mut().filter(|it| height >= it.commit.target_height) {
+            let is_received = !voters.uplink.is_incomplete(sent.request_id);
+            sent.missed_blocks += u64::from(is_received && sent.commit.barriers.is_empty());
+            // The retries of an invalid commit are bounded whatever its validity is.
+            if sent.commit.valid_until_height > height + RESEND_BLOCKS
+                && (height - sent.commit.target_height + 1).is_multiple_of(RESEND_BLOCKS)
+                && std::mem::take(&mut sent.is_invalid)
+            {
+                let numbers = (sent.commit.checkpoints.iter())
+                    .filter(|it| delegations.find_incarnation(it.incarnation).is_some());
+                numbers.for_each(|checkpoint| self.refusals.record_refusal(checkpoint.number));
+            }
+        }
         let is_expired = |sent: &mut Transmission| sent.commit.valid_until_height <= height;
         let mut expired_count = 0;
         for Transmission { commit, request_id, is_invalid, .. } in
@@ -138,22 +227,19 @@ impl Commits {
         {
             expired_count += 1;
             delegations.schedule.record_commit_lag(commit.commit_lag_ms);
-            let is_link_slow = voters.uplink.cancel_commit(request_id, now);
+            let is_incomplete = voters.uplink.is_incomplete(request_id);
+            voters.uplink.cancel_commit(request_id);
             for SentCheckpoint { number, incarnation, .. } in commit.checkpoints {
                 if let Some(index) = delegations.find_incarnation(incarnation) {
                     delegations.schedule.finish_checkpoint(index, false);
                     if is_invalid {
                         self.refusals.record_refusal(number);
-                    }
-                    if is_link_slow {
-                        self.upload.record_answer(number);
                     } else {
-                        self.upload.record_loss(number, commit.renewal.reference_height, height);
+                        self.upload.record_expiry(number, is_incomplete);
                     }
                 }
             }
         }
-        self.upload.complete_block(height);
         expired_count
     }
 }

@@ -1,102 +1,88 @@
-//! Detects that a delegation's checkpoints no longer reach the ledger although other commits do.
+//! Detects that a delegation's checkpoints no longer reach the ledger although renewals do.
 //!
 //! The executor would hold those records and commit nothing, for as long as the fault lasts. So it
-//! sends only their checkpoints, and its lease expires unless one gets through.
+//! gives that delegation up, and keeps the others.
 
 use std::collections::BTreeMap;
 
-use leasehold_protocol::{DelegationNumber, Height};
+use leasehold_protocol::DelegationNumber;
+use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 
-/// Three attempts in a row. With the lease's 15 blocks, the records are writable within 15 s.
+use crate::engine::unreachable::REVOKE_RETRY_BLOCKS;
+
+/// With the revoke's 15 blocks, the records are writable within 15 s. The wait for a credit does not
+/// count, because that is the ledger's overload.
 const STALL_BLOCKS: u64 = 12;
-/// An attempt ends within this many blocks of the previous one, unless the executor waits for a
-/// credit. That wait is the ledger's overload, which must not cost a lease.
-const RETRY_BLOCKS: u64 = 7;
+/// A revoke has had twice its longest deadline.
+const MAX_STALL_BLOCKS: u64 = STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
+/// An expiry during the upload shows that the validity was too short. One after it is more often a
+/// loss, whose first retry should be as quick.
+const INCOMPLETE_EXPIRY_WEIGHT: u32 = 3;
+const MAX_VALIDITY_DOUBLINGS: u32 = 6;
 
-/// The heights from the first sending to the last expiry, in a run of unanswered checkpoints.
+/// What has happened since the ledger last answered a delegation's checkpoint.
 struct Losses {
-    first_height: Height,
-    last_height: Height,
-}
-
-impl Losses {
-    fn is_stall(&self) -> bool {
-        self.last_height - self.first_height >= STALL_BLOCKS
-    }
+    /// The blocks that its commits have missed since the link last made progress with one.
+    stalled_blocks: u64,
+    expiry_weight: u32,
 }
 
 #[derive(Default)]
 pub(in crate::engine) struct UploadMonitor {
-    /// Empty unless commits are being lost.
+    /// Empty unless commits are late.
     losses: BTreeMap<DelegationNumber, Losses>,
-    stalled_count: usize,
+    /// With whether an earlier call of `take_due_revokes` has returned the delegation.
+    due_revokes: BTreeMap<DelegationNumber, bool>,
 }
 
 impl UploadMonitor {
-    /// The ledger included or refused a checkpoint, so it received one.
+    /// The ledger included or refused a checkpoint, so it received one. Or the delegation has left.
     pub fn record_answer(&mut self, number: DelegationNumber) {
-        let was_stalled = self.losses.remove(&number).is_some_and(|losses| losses.is_stall());
-        self.stalled_count -= usize::from(was_stalled);
+        self.losses.remove(&number);
+        self.due_revokes.remove(&number);
     }
 
-    /// A checkpoint, sent at `send_height`, expired at `height` without an answer.
-    pub fn record_loss(&mut self, number: DelegationNumber, send_height: Height, height: Height) {
-        // A commit for a slow link is valid for longer, and is still only one attempt.
-        let first_height = send_height.max(height.saturating_sub(RETRY_BLOCKS));
-        let new = Losses { first_height, last_height: height };
-        self.losses.entry(number).or_insert(new).last_height = height;
+    fn borrow_losses(&mut self, number: DelegationNumber) -> &mut Losses {
+        self.losses.entry(number).or_insert(Losses { stalled_blocks: 0, expiry_weight: 0 })
     }
 
-    /// Follows the losses of the block at `height`.
-    pub fn complete_block(&mut self, height: Height) {
-        self.losses.retain(|_, losses| height < losses.last_height + RETRY_BLOCKS);
-        self.stalled_count = self.losses.values().filter(|losses| losses.is_stall()).count();
+    pub fn record_progress(&mut self, number: DelegationNumber) {
+        self.losses.entry(number).and_modify(|losses| losses.stalled_blocks = 0);
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.stalled_count > 0
-    }
-
-    /// During a stall, the checkpoint of any other delegation would renew the lease.
-    pub fn permits_checkpoint(&self, number: DelegationNumber) -> bool {
-        !self.is_stalled() || self.losses.get(&number).is_some_and(Losses::is_stall)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const LARGE: DelegationNumber = DelegationNumber(1);
-    const SMALL: DelegationNumber = DelegationNumber(2);
-
-    /// Loses a checkpoint of `LARGE` from each of `send_heights`, while those of `SMALL` commit.
-    fn run_blocks(send_heights: &[Height], last_height: Height) -> UploadMonitor {
-        let mut monitor = UploadMonitor::default();
-        for height in Height(4).iterate_through(last_height) {
-            monitor.record_answer(SMALL);
-            if send_heights.contains(&(height - 4)) {
-                monitor.record_loss(LARGE, height - 4, height);
-            }
-            monitor.complete_block(height);
+    /// The delegation's checkpoint in flight has missed another block.
+    pub fn record_stall(&mut self, number: DelegationNumber) {
+        let losses = self.borrow_losses(number);
+        losses.stalled_blocks += 1;
+        if let Some(excess_blocks) = losses.stalled_blocks.checked_sub(STALL_BLOCKS)
+            && excess_blocks.is_multiple_of(REVOKE_RETRY_BLOCKS)
+        {
+            self.due_revokes.insert(number, excess_blocks > 0);
         }
-        monitor
     }
 
-    #[test]
-    fn stalls_only_during_an_unbroken_run_of_losses() {
-        let send_heights = [0, 20, 40, 44, 48].map(Height);
-        for height in 4..70 {
-            let is_expected = (52..52 + RETRY_BLOCKS).contains(&height);
-            assert_eq!(
-                run_blocks(&send_heights, Height(height)).is_stalled(),
-                is_expected,
-                "{height}"
-            );
-        }
-        let mut monitor = run_blocks(&send_heights, Height(52));
-        assert!(monitor.permits_checkpoint(LARGE) && !monitor.permits_checkpoint(SMALL));
-        monitor.record_answer(LARGE);
-        assert!(!monitor.is_stalled() && monitor.permits_checkpoint(SMALL));
+    pub fn record_expiry(&mut self, number: DelegationNumber, is_incomplete: bool) {
+        self.borrow_losses(number).expiry_weight +=
+            if is_incomplete { INCOMPLETE_EXPIRY_WEIGHT } else { 1 };
+    }
+
+    /// Whether the delegation's last commit expired without an answer.
+    pub fn has_expired(&self, number: DelegationNumber) -> bool {
+        self.losses.get(&number).is_some_and(|losses| losses.expiry_weight > 0)
+    }
+
+    /// Returns the factor for the validity of the delegation's next commit.
+    pub fn get_validity_factor(&self, number: DelegationNumber) -> u64 {
+        let weight = self.losses.get(&number).map_or(0, |losses| losses.expiry_weight);
+        1 << weight.saturating_sub(1).min(MAX_VALIDITY_DOUBLINGS)
+    }
+
+    pub fn take_due_revokes(&mut self) -> BTreeMap<DelegationNumber, bool> {
+        std::mem::take(&mut self.due_revokes)
+    }
+
+    /// Whether revokes have failed to end a delegation, so that only the lease's expiry can.
+    pub fn is_limit_exceeded(&self) -> bool {
+        self.losses.values().any(|losses| losses.stalled_blocks > MAX_STALL_BLOCKS)
     }
 }

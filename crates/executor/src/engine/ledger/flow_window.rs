@@ -19,8 +19,15 @@ const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const MAX_GROWTH_FACTOR: usize = 4;
 /// A new connection would have to send a smaller backlog again: a few renewals.
 const MIN_DISCARDED_BYTES: usize = 8 * 1024;
-/// A backlog this old was sent before the link became much slower.
+/// A backlog that has had no answer for this long was sent before the link became much slower.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1600);
+/// A small backlog costs little while TCP retransmits it, but a path that drops only large packets
+/// never delivers it.
+const SMALL_BACKLOG_TIMEOUT: Duration = Duration::from_millis(2400);
+/// Every IPv4 path carries a TCP segment of 536 bytes.
+const MAX_UNFRAGMENTED_BYTES: usize = 512;
+/// No lease survives a longer round trip, so such a measurement is a retransmission or a pause.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(2500);
 
 struct Transfer {
     id: RequestId,
@@ -36,8 +43,11 @@ pub(in crate::engine) struct FlowWindow {
     window_bytes: usize,
     transfers: VecDeque<Transfer>,
     backlog_bytes: usize,
+    answer_time: Time,
     /// The round trip without a backlog.
     base_delay: Duration,
+    /// The last `base_delay`, also of an earlier connection.
+    round_trip: Duration,
     limiting_bytes_per_s: Option<f64>,
 }
 
@@ -48,7 +58,9 @@ impl FlowWindow {
             window_bytes: INITIAL_WINDOW_BYTES,
             transfers: VecDeque::new(),
             backlog_bytes: 0,
+            answer_time: Time::ZERO,
             base_delay: Duration::MAX,
+            round_trip: Duration::ZERO,
             limiting_bytes_per_s: None,
         }
     }
@@ -59,6 +71,7 @@ impl FlowWindow {
         let max_bytes = if self.is_late(now) { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
         *self = Self {
             window_bytes: self.window_bytes.min(max_bytes),
+            round_trip: self.round_trip,
             limiting_bytes_per_s: self.limiting_bytes_per_s,
             ..Self::new(self.target_delay)
         };
@@ -71,15 +84,25 @@ impl FlowWindow {
 
     /// Whether a transfer has been unanswered for far longer than the target delay.
     pub fn is_late(&self, now: Time) -> bool {
-        self.transfers.front().is_some_and(|oldest| now >= oldest.send_time + BACKLOG_TIMEOUT / 2)
+        let timeout = self.round_trip + BACKLOG_TIMEOUT / 2;
+        self.transfers.front().is_some_and(|oldest| now >= oldest.send_time + timeout)
+    }
+
+    /// Whether a later message could be stuck behind a packet that the path drops for its size.
+    pub fn has_large_transfer(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.byte_count > MAX_UNFRAGMENTED_BYTES)
+    }
+
+    pub fn find_oldest_id(&self) -> Option<RequestId> {
+        self.transfers.front().map(|transfer| transfer.id)
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     pub fn is_unanswered(&self, id: RequestId) -> bool {
         self.transfers.iter().any(|transfer| transfer.id == id)
-    }
-
-    pub fn get_backlog_bytes(&self) -> usize {
-        self.backlog_bytes
     }
 
     pub fn get_window_bytes(&self) -> usize {
@@ -90,7 +113,9 @@ impl FlowWindow {
     /// transfers share the window, so that the link is busy while an answer is on its way.
     pub fn get_transfer_bytes(&self) -> Option<usize> {
         let transfer_bytes = self.window_bytes / 2;
-        (self.backlog_bytes <= transfer_bytes).then_some(transfer_bytes)
+        // A renewal beside one transfer must not hold back the other, or the window could not grow.
+        let slack_bytes = (transfer_bytes / 4).min(MAX_UNFRAGMENTED_BYTES * 2);
+        (self.backlog_bytes <= transfer_bytes + slack_bytes).then_some(transfer_bytes)
     }
 
     /// Returns the link's bandwidth, if that limited the last large transfer.
@@ -100,8 +125,13 @@ impl FlowWindow {
 
     /// Returns when the connection should be replaced, which is the only way past its backlog.
     pub fn get_deadline(&self) -> Time {
-        let oldest = self.transfers.front().filter(|_| self.has_backlog());
-        oldest.map_or(Time::MAX, |transfer| transfer.send_time + BACKLOG_TIMEOUT)
+        let timeout = match self.has_backlog() {
+            true => BACKLOG_TIMEOUT,
+            false if self.has_large_transfer() => SMALL_BACKLOG_TIMEOUT,
+            false => return Time::MAX,
+        };
+        let start = self.transfers.front().map(|oldest| oldest.send_time.max(self.answer_time));
+        start.map_or(Time::MAX, |time| time + self.round_trip + timeout)
     }
 
     pub fn record_transfer(&mut self, id: RequestId, byte_count: usize, now: Time) {
@@ -116,6 +146,7 @@ impl FlowWindow {
         let ended = self.transfers.drain(..=position);
         let transfer =
             ended.inspect(|transfer| self.backlog_bytes -= transfer.byte_count).last()?;
+        self.answer_time = now;
         self.adjust_window(transfer.backlog_bytes, now - transfer.send_time);
         Some(transfer.byte_count)
     }
@@ -124,6 +155,7 @@ impl FlowWindow {
         // The base also rises, or a busy peer would look like a link without any bandwidth.
         let is_small = backlog_bytes <= MIN_WINDOW_BYTES / 2;
         self.base_delay = if is_small { delay } else { self.base_delay.min(delay) };
+        self.round_trip = self.base_delay.min(MAX_ROUND_TRIP);
         let bytes_per_s = backlog_bytes as f64 / delay.as_secs_f64().max(1e-6);
         let safe_bytes =
             (bytes_per_s * (self.base_delay + self.target_delay).as_secs_f64()) as usize;
@@ -134,7 +166,9 @@ impl FlowWindow {
         };
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
         if !is_small {
-            let is_limiting = delay > self.base_delay + self.target_delay / 2;
+            // A transfer that starts on an idle link is quick, so it takes more to end the limit.
+            let divisor = if self.limiting_bytes_per_s.is_some() { 8 } else { 2 };
+            let is_limiting = delay > self.base_delay + self.target_delay / divisor;
             self.limiting_bytes_per_s = is_limiting.then_some(bytes_per_s);
         }
     }

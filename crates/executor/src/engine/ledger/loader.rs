@@ -28,52 +28,79 @@ struct QueueKey {
     is_unrevoked: bool,
     height: Height,
     byte_count: u32,
-    number: DelegationNumber,
+    id: ReadId,
 }
 
-/// Reads one delegation's grant or additions, one after the other.
-struct Load {
+/// A delegation, and the number of one of its additions or 0 for its grant.
+type ReadId = (DelegationNumber, u32);
+
+/// Reads the encoding of one grant or addition.
+struct Read {
     key: QueueKey,
-    /// That of the grant, with the feed's events since. `None` for additions alone.
-    notice: Option<GrantNotice>,
-    announced: AdditionNotice,
-    /// The number of the addition that is being read, or 0 for the grant.
-    addition: u32,
-    /// The start of its encoding.
+    /// The start of the encoding.
     received: Vec<u8>,
     /// Where the next range starts, or `GrantRange::END` if the last one has been requested.
     next_offset: u32,
+}
+
+/// Collects one delegation's grant and additions, which are read concurrently and delivered in order.
+struct Load {
+    is_revoked: bool,
+    height: Height,
+    /// That of the grant, with the feed's events since. `None` once only additions remain.
+    notice: Option<GrantNotice>,
+    announced: AdditionNotice,
+    /// The last addition that is delivered or has a `Read`. `None` until the grant has told the first.
+    requested_count: Option<u32>,
     grant: Option<Grant>,
-    additions: Vec<(u32, AdditionGrant)>,
+    /// The number of the next addition to deliver.
+    next_addition: u32,
+    additions: BTreeMap<u32, AdditionGrant>,
 }
 
 impl Load {
-    fn new(
-        key: QueueKey,
-        notice: Option<GrantNotice>,
-        announced: AdditionNotice,
-        addition: u32,
-    ) -> Self {
-        let (received, additions) = (Vec::new(), Vec::new());
-        Self { key, notice, announced, addition, received, next_offset: 0, grant: None, additions }
+    fn new(height: Height, notice: Option<GrantNotice>, announced: AdditionNotice) -> Self {
+        Self {
+            is_revoked: false,
+            height,
+            notice,
+            announced,
+            requested_count: notice.is_none().then(|| announced.count - 1),
+            grant: None,
+            next_addition: announced.count,
+            additions: BTreeMap::new(),
+        }
     }
 
-    /// Decodes what has been received, and moves on to the next addition.
-    fn decode_received(&mut self) -> Result<(), Error> {
-        let encoding = std::mem::take(&mut self.received);
-        if self.addition == 0 {
-            self.addition = self.grant.insert(decode_value(&encoding)?).keys.get_addition_count();
+    fn decode_read(&mut self, addition: u32, encoding: &[u8]) -> Result<(), Error> {
+        if addition == 0 {
+            let count = self.grant.insert(decode_value(encoding)?).keys.get_addition_count();
+            (self.requested_count, self.next_addition) = (Some(count), count + 1);
         } else {
-            self.additions.push((self.addition, decode_value(&encoding)?));
+            self.additions.insert(addition, decode_value(encoding)?);
         }
-        (self.addition, self.next_offset) = (self.addition + 1, 0);
-        self.key.byte_count = self.announced.byte_count;
         Ok(())
+    }
+
+    /// Returns what is complete, unless that is nothing.
+    fn take_loaded(&mut self, number: DelegationNumber) -> Option<Loaded> {
+        self.requested_count?;
+        let is_consecutive = |&(expected, &number): &(u32, &u32)| expected == number;
+        let count = (self.next_addition..).zip(self.additions.keys()).take_while(is_consecutive);
+        let end = self.next_addition + count.count() as u32;
+        let required = self.notice.map_or(self.next_addition, |notice| notice.additions.count);
+        if end <= required {
+            return None;
+        }
+        self.next_addition = end;
+        let additions = self.additions.extract_if(..end, |_, _| true).collect();
+        let grant = self.grant.take().zip(self.notice.take());
+        Some(Loaded { number, grant, is_revoked: self.is_revoked, additions })
     }
 }
 
-/// What has arrived for one delegation. A grant comes with all additions that were announced, so
-/// that a replay finds its keys.
+/// What has arrived for one delegation. A grant comes with all additions that preceded it, so that a
+/// replay finds its keys.
 pub(in crate::engine) struct Loaded {
     pub number: DelegationNumber,
     /// The terms, and whether it is revoked, reflect the feed's events since the grant.
@@ -87,14 +114,15 @@ pub(in crate::engine) struct Loaded {
 pub(in crate::engine) struct Loader {
     window: FlowWindow,
     loads: BTreeMap<DelegationNumber, Load>,
-    /// The loads that have ranges left to request.
+    reads: BTreeMap<ReadId, Read>,
+    /// The reads that have ranges left to request.
     queue: BTreeSet<QueueKey>,
     requests: VecDeque<(RequestId, Vec<GrantRange>)>,
-    /// The loads that have the whole encoding of this `Load::addition`.
-    completed: VecDeque<(DelegationNumber, u32)>,
-    /// The loads that a voter had no state for. The next block ends them, or queues them again.
-    failed: Vec<DelegationNumber>,
-    /// The sums of `GrantNotice::byte_count` over all notices, and over those no longer in `loads`.
+    /// The reads that have their whole encoding.
+    completed: VecDeque<ReadId>,
+    /// The reads that a voter had no state for. The next block ends them, or queues them again.
+    failed: Vec<ReadId>,
+    /// The sums of `GrantNotice::byte_count` over all notices, and over those delivered or dropped.
     granted_bytes: u64,
     loaded_bytes: u64,
     /// The greatest `Commit::intake_limit` that the ledger has included.
@@ -108,6 +136,7 @@ impl Default for Loader {
         Self {
             window: FlowWindow::new(TARGET_DELAY),
             loads: BTreeMap::new(),
+            reads: BTreeMap::new(),
             queue: BTreeSet::new(),
             requests: VecDeque::new(),
             completed: VecDeque::new(),
@@ -149,10 +178,27 @@ impl Loader {
 
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
         let GrantNotice { number, byte_count, additions, .. } = notice;
-        let key = QueueKey { is_unrevoked: true, height, byte_count, number };
-        self.loads.insert(number, Load::new(key, Some(notice), additions, 0));
-        self.queue.insert(key);
+        self.cancel_load(number);
+        self.loads.insert(number, Load::new(height, Some(notice), additions));
+        self.start_read(QueueKey { is_unrevoked: true, height, byte_count, id: (number, 0) });
         self.granted_bytes += u64::from(byte_count);
+    }
+
+    fn start_read(&mut self, key: QueueKey) {
+        self.reads.insert(key.id, Read { key, received: Vec::new(), next_offset: 0 });
+        self.queue.insert(key);
+    }
+
+    /// Starts the reads of the delegation's announced additions, once it is known which it lacks.
+    fn request_additions(&mut self, number: DelegationNumber) {
+        let Some(load) = self.loads.get_mut(&number) else { return };
+        let Some(requested_count) = &mut load.requested_count else { return };
+        let AdditionNotice { count, byte_count } = load.announced;
+        let first = std::mem::replace(requested_count, count.max(*requested_count)) + 1;
+        let (is_unrevoked, height) = (!load.is_revoked, load.height);
+        for addition in first..=count {
+            self.start_read(QueueKey { is_unrevoked, height, byte_count, id: (number, addition) });
+        }
     }
 
     /// Counts a grant that will not be read as loaded, because the ledger has added it to the intake.
@@ -161,21 +207,19 @@ impl Loader {
         self.loaded_bytes += u64::from(notice.byte_count);
     }
 
-    /// Reads the last announced addition, after whatever is being read already.
+    /// Reads the last announced addition, beside whatever is being read already.
     pub fn add_addition(
         &mut self,
         height: Height,
         number: DelegationNumber,
         announced: AdditionNotice,
     ) {
-        if let Some(load) = self.loads.get_mut(&number) {
-            load.announced = announced;
-        } else {
-            let key =
-                QueueKey { is_unrevoked: true, height, byte_count: announced.byte_count, number };
-            self.loads.insert(number, Load::new(key, None, announced, announced.count));
-            self.queue.insert(key);
+        let load = self.loads.entry(number).or_insert_with(|| Load::new(height, None, announced));
+        load.announced = announced;
+        if load.notice.is_none() {
+            load.height = height;
         }
+        self.request_additions(number);
     }
 
     pub fn set_terms(&mut self, number: DelegationNumber, terms: Terms) {
@@ -185,20 +229,21 @@ impl Loader {
 
     pub fn mark_revoked(&mut self, number: DelegationNumber) {
         let Some(load) = self.loads.get_mut(&number) else { return };
-        let was_queued = self.queue.remove(&load.key);
-        load.key.is_unrevoked = false;
-        self.queue.extend(was_queued.then_some(load.key));
+        load.is_revoked = true;
+        for (_, read) in self.reads.range_mut((number, 0)..=(number, u32::MAX)) {
+            let was_queued = self.queue.remove(&read.key);
+            read.key.is_unrevoked = false;
+            self.queue.extend(was_queued.then_some(read.key));
+        }
     }
 
     pub fn cancel_load(&mut self, number: DelegationNumber) {
-        self.remove_load(number);
-    }
-
-    fn remove_load(&mut self, number: DelegationNumber) -> Option<Load> {
-        let load = self.loads.remove(&number)?;
-        self.queue.remove(&load.key);
+        let Some(load) = self.loads.remove(&number) else { return };
         self.loaded_bytes += load.notice.map_or(0, |notice| notice.byte_count.into());
-        Some(load)
+        for (_, read) in self.reads.extract_if((number, 0)..=(number, u32::MAX), |_, _| true) {
+            self.queue.remove(&read.key);
+        }
+        self.completed.retain(|id| id.0 != number);
     }
 
     /// Requests the unanswered ranges again, because the voter or the connection has changed.
@@ -206,15 +251,15 @@ impl Loader {
     pub fn reset(&mut self, now: Time) {
         self.window.reset(now);
         let unanswered = self.requests.drain(..).flat_map(|(_, ranges)| ranges);
-        self.failed.extend(unanswered.map(|range| range.number));
+        self.failed.extend(unanswered.map(|range| (range.number, range.addition)));
         self.retry_failed_loads();
     }
 
     pub fn retry_failed_loads(&mut self) {
-        for number in self.failed.drain(..) {
-            if let Some(load) = self.loads.get_mut(&number) {
-                load.next_offset = load.received.len() as u32;
-                self.queue.insert(load.key);
+        for id in self.failed.drain(..) {
+            if let Some(read) = self.reads.get_mut(&id) {
+                read.next_offset = read.received.len() as u32;
+                self.queue.insert(read.key);
             }
         }
     }
@@ -231,22 +276,17 @@ impl Loader {
         while byte_count < max_bytes
             && let Some(&key) = self.queue.first()
         {
-            let load = self.loads.get_mut(&key.number).expect("a queued load exists");
-            let start = load.next_offset;
+            let read = self.reads.get_mut(&key.id).expect("a queued read exists");
+            let (start, (number, addition)) = (read.next_offset, key.id);
             let length = key.byte_count.saturating_sub(start).min(max_bytes - byte_count);
             byte_count += length;
-            load.next_offset += length;
+            read.next_offset += length;
             // `byte_count` is an estimate, so the last range is open.
-            if load.next_offset >= key.byte_count {
-                load.next_offset = GrantRange::END;
+            if read.next_offset >= key.byte_count {
+                read.next_offset = GrantRange::END;
                 self.queue.pop_first();
             }
-            ranges.push(GrantRange {
-                number: key.number,
-                addition: load.addition,
-                start,
-                end: load.next_offset,
-            });
+            ranges.push(GrantRange { number, addition, start, end: read.next_offset });
         }
         ranges.first()?;
         self.window.record_transfer(id, byte_count as usize, now);
@@ -261,16 +301,15 @@ impl Loader {
         self.window.record_answer(id, now);
         let parts = parts.into_iter().chain(std::iter::repeat(None));
         for (GrantRange { number, addition, start, end }, part) in ranges.into_iter().zip(parts) {
-            let load = self.loads.get_mut(&number).filter(|load| load.addition == addition);
-            let Some(load) = load else { continue };
+            let Some(read) = self.reads.get_mut(&(number, addition)) else { continue };
             match part {
-                None => self.failed.push(number),
+                None => self.failed.push((number, addition)),
                 // An earlier range failed, or a retry has already supplied this one.
-                Some(_) if load.received.len() != start as usize => {}
+                Some(_) if read.received.len() != start as usize => {}
                 Some(bytes) => {
-                    load.received.extend_from_slice(&bytes);
+                    read.received.extend_from_slice(&bytes);
                     if bytes.len() < (end - start) as usize {
-                        self.queue.remove(&load.key);
+                        self.queue.remove(&read.key);
                         self.completed.push_back((number, addition));
                     }
                 }
@@ -278,29 +317,29 @@ impl Loader {
         }
     }
 
-    /// Returns the next load that is complete.
+    /// Returns the next grant or additions that can be applied.
     pub fn poll_loaded(&mut self) -> Option<Loaded> {
         loop {
-            let (number, addition) = self.completed.pop_front()?;
-            let load = self.loads.get_mut(&number).filter(|load| load.addition == addition);
-            let Some(load) = load else { continue };
-            self.queue.remove(&load.key);
-            match load.decode_received() {
-                Ok(()) if load.addition <= load.announced.count => _ = self.queue.insert(load.key),
-                Ok(()) => {
-                    let Load { key, notice, grant, additions, .. } = self.remove_load(number)?;
-                    let grant = grant.zip(notice);
-                    return Some(Loaded {
-                        number,
-                        grant,
-                        is_revoked: !key.is_unrevoked,
-                        additions,
-                    });
-                }
-                Err(error) => {
-                    tracing::error!(%number, %error, "cannot decode a grant");
-                    self.failed.push(number);
-                }
+            let id @ (number, addition) = self.completed.pop_front()?;
+            let Some((read, load)) = self.reads.get_mut(&id).zip(self.loads.get_mut(&number))
+            else {
+                continue;
+            };
+            self.queue.remove(&read.key);
+            if let Err(error) = load.decode_read(addition, &std::mem::take(&mut read.received)) {
+                tracing::error!(%number, %error, "cannot decode a grant");
+                self.failed.push(id);
+                continue;
+            }
+            self.reads.remove(&id);
+            let loaded = load.take_loaded(number);
+            if load.notice.is_none() && load.next_addition > load.announced.count {
+                self.loads.remove(&number);
+            }
+            self.request_additions(number);
+            if let Some(loaded) = loaded {
+                self.loaded_bytes += loaded.grant.as_ref().map_or(0, |it| it.1.byte_count.into());
+                return Some(loaded);
             }
         }
     }

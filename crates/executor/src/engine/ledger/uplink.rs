@@ -1,43 +1,91 @@
-//! Sends commits to a voter in parts, so that a renewal never waits long behind a large one.
+//! Sends commits to a voter in parts, so that neither a renewal nor a more urgent commit waits long
+//! behind a large one.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::Time;
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_PARTIAL_COMMITS};
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
+use leasehold_protocol::{SizeClass, Time};
 
 use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
 const TARGET_DELAY: Duration = BLOCK_TIME;
-/// An upload is making progress for this long after a voter received a large transfer.
+/// An upload is making progress for this long, plus a round trip, after a voter received a large transfer.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A path that drops large packets passes the first parts on each connection, while the window is small.
+const MIN_PROGRESS_BYTES: usize = 8 * 1024;
+/// A smaller commit fits one packet on almost every path.
+pub(in crate::engine) const PACKET_BYTES: usize = 1200;
 /// The measured bandwidth is a lower bound that varies, so plans allow for this factor either way.
 const BANDWIDTH_MARGIN: f64 = 2.0;
+/// Half of the slowest supported link, which the other size class may share. The validity of a
+/// commit on a slow link assumes this rate, because an expiry discards the upload.
+const MIN_BYTES_PER_S: f64 = 3500.0;
+/// Bounds how far one size class gets ahead of the other.
+const MAX_BALANCE_BYTES: i64 = 16 * 1024;
+
+/// A commit is sent only while none of a higher priority waits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::engine) enum UploadPriority {
+    #[default]
+    Normal,
+    Final,
+    /// A revoke's deadline reverts one of its delegations, or soon may.
+    Deadline,
+    Renewal,
+}
+
+#[derive(Clone, Copy)]
+pub(in crate::engine) struct UploadClass {
+    pub priority: UploadPriority,
+    /// That of the commit's largest checkpoint. The two classes share the link equally.
+    pub size: SizeClass,
+}
+
+impl UploadClass {
+    pub const RENEWAL: Self = Self { priority: UploadPriority::Renewal, size: SizeClass::Small };
+}
 
 struct QueuedCommit {
     id: RequestId,
     unsent: Bytes,
-    is_renewal: bool,
+    class: UploadClass,
+    is_started: bool,
 }
 
 pub(in crate::engine) struct Uplink {
     window: FlowWindow,
-    queue: VecDeque<QueuedCommit>,
+    queue: Vec<QueuedCommit>,
+    /// The commits whose parts the voter should discard.
+    cancelled: Vec<RequestId>,
+    /// The bytes recently sent of small commits, less those of large ones.
+    balance_bytes: i64,
+    /// The bytes of large transfers that the voter has received on this connection.
+    received_bytes: usize,
     progress_time: Option<Time>,
 }
 
 impl Uplink {
     pub fn new() -> Self {
-        Self { window: FlowWindow::new(TARGET_DELAY), queue: VecDeque::new(), progress_time: None }
+        Self {
+            window: FlowWindow::new(TARGET_DELAY),
+            queue: Vec::new(),
+            cancelled: Vec::new(),
+            balance_bytes: 0,
+            received_bytes: 0,
+            progress_time: None,
+        }
     }
 
     /// Drops all commits, because the route has changed. Their sender repeats them.
     pub fn reset(&mut self, now: Time) {
         self.window.reset(now);
         self.queue.clear();
+        self.cancelled.clear();
+        (self.balance_bytes, self.received_bytes) = (0, 0);
     }
 
     /// Returns when the connection should be replaced.
@@ -49,9 +97,17 @@ impl Uplink {
         self.window.has_backlog()
     }
 
-    /// Whether a renewal would be behind more than a slow link sends within a block.
+    /// Whether a renewal would be behind data that a slow or lossy link can delay for long.
     pub fn has_bulk_data(&self) -> bool {
-        self.window.get_backlog_bytes() > MIN_WINDOW_BYTES
+        self.window.has_large_transfer()
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.window.get_limiting_bytes_per_s().is_some()
+    }
+
+    pub fn count_round_trip_blocks(&self) -> u64 {
+        self.window.get_round_trip().div_duration_f64(BLOCK_TIME).round() as u64
     }
 
     /// Returns the request for a renewal that overtakes the queue. Any other commit is queued.
@@ -59,67 +115,125 @@ impl Uplink {
         &mut self,
         id: RequestId,
         encoding: Bytes,
-        is_renewal: bool,
+        class: UploadClass,
         now: Time,
     ) -> Option<LedgerRequest> {
-        if is_renewal && encoding.len() <= self.window.get_window_bytes() {
+        if class.priority == UploadPriority::Renewal
+            && encoding.len() <= self.window.get_window_bytes()
+        {
             self.window.record_transfer(id, encoding.len(), now);
-            return Some(LedgerRequest::Commit { id, transaction: encoding, is_renewal });
+            return Some(LedgerRequest::Commit { id, transaction: encoding, is_renewal: true });
         }
         if !self.is_queued(id) {
-            self.queue.push_back(QueuedCommit { id, unsent: encoding, is_renewal });
+            self.queue.push(QueuedCommit { id, unsent: encoding, class, is_started: false });
         }
         None
     }
 
+    pub fn set_priority(&mut self, id: RequestId, priority: UploadPriority) {
+        let commits = self.queue.iter_mut().filter(|commit| commit.id == id);
+        commits.for_each(|commit| commit.class.priority = priority);
+    }
+
+    /// Returns the position of the commit that sends the next `max_bytes`.
+    fn select_commit(&self, max_bytes: usize) -> Option<usize> {
+        let can_start = self.queue.iter().filter(|it| it.is_started).count() < MAX_PARTIAL_COMMITS;
+        let preferred = if self.balance_bytes <= 0 { SizeClass::Small } else { SizeClass::Large };
+        let eligible = (self.queue.iter().enumerate())
+            .filter(|(_, it)| can_start || it.is_started || it.unsent.len() <= max_bytes);
+        let (position, _) = eligible.min_by_key(|(_, QueuedCommit { class, unsent, .. })| {
+            // The shortest first meets the most deadlines. Other large commits keep their order.
+            let order = match (class.priority, class.size) {
+                (UploadPriority::Deadline, _) => (false, unsent.len()),
+                (_, SizeClass::Small) => (class.size != preferred, unsent.len()),
+                (_, SizeClass::Large) => (class.size != preferred, 0),
+            };
+            (Reverse(class.priority), order)
+        })?;
+        Some(position)
+    }
+
     pub fn poll_request(&mut self, now: Time) -> Option<LedgerRequest> {
+        if let Some(id) = self.cancelled.pop() {
+            return Some(LedgerRequest::Cancel { id });
+        }
         let max_bytes = self.window.get_transfer_bytes()?;
-        let &mut QueuedCommit { id, ref mut unsent, is_renewal } = self.queue.front_mut()?;
-        let bytes = unsent.split_to(max_bytes.min(unsent.len()));
+        let position = self.select_commit(max_bytes)?;
+        let commit = &mut self.queue[position];
+        let (id, bytes) = (commit.id, commit.unsent.split_to(max_bytes.min(commit.unsent.len())));
         self.window.record_transfer(id, bytes.len(), now);
-        if !unsent.is_empty() {
+        let change =
+            bytes.len() as i64 * if commit.class.size == SizeClass::Small { 1 } else { -1 };
+        self.balance_bytes =
+            (self.balance_bytes + change).clamp(-MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
+        if !commit.unsent.is_empty() {
+            commit.is_started = true;
             return Some(LedgerRequest::CommitPart { id, bytes });
         }
-        self.queue.pop_front();
+        let is_renewal = self.queue.remove(position).class.priority == UploadPriority::Renewal;
         Some(LedgerRequest::Commit { id, transaction: bytes, is_renewal })
     }
 
     pub fn handle_received(&mut self, id: RequestId, now: Time) {
         let byte_count = self.window.record_answer(id, now);
-        if byte_count.is_some_and(|byte_count| byte_count >= MIN_WINDOW_BYTES / 2) {
-            self.progress_time = Some(now);
+        if let Some(byte_count) = byte_count.filter(|&count| count >= MIN_WINDOW_BYTES / 2) {
+            self.received_bytes += byte_count;
+            if self.received_bytes >= MIN_PROGRESS_BYTES {
+                self.progress_time = Some(now);
+            }
         }
     }
 
-    /// Drops the rest of a commit that has expired. Returns whether only a slow link delayed it.
-    pub fn cancel_commit(&mut self, id: RequestId, now: Time) -> bool {
-        let is_incomplete = self.is_queued(id) || self.window.is_unanswered(id);
-        self.queue.retain(|commit| commit.id != id);
-        is_incomplete && self.progress_time.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
+    /// Drops the rest of a commit that has expired, or whose delegations have left.
+    pub fn cancel_commit(&mut self, id: RequestId) {
+        let removed = self.queue.extract_if(.., |commit| commit.id == id);
+        self.cancelled.extend(removed.filter(|commit| commit.is_started).map(|commit| commit.id));
     }
 
-    /// Returns the additional time for which a new commit of `byte_count` bytes must stay valid.
-    pub fn estimate_upload_time(&self, byte_count: usize) -> Duration {
-        let Some(bytes_per_s) = self.window.get_limiting_bytes_per_s() else {
-            return Duration::ZERO;
-        };
-        let total_bytes = self.window.get_window_bytes() + self.count_unsent_bytes() + byte_count;
-        Duration::from_secs_f64(BANDWIDTH_MARGIN * total_bytes as f64 / bytes_per_s)
+    /// Whether only a slow link delays the commit.
+    pub fn is_progressing(&self, id: RequestId, now: Time) -> bool {
+        let timeout = PROGRESS_TIMEOUT + self.window.get_round_trip();
+        self.is_incomplete(id) && self.progress_time.is_some_and(|time| now < time + timeout)
     }
 
-    /// Returns the bytes of commits that the link can take for the next block, if it is the limit.
-    /// Unless that is 0, it also takes any one checkpoint.
-    pub fn get_block_bytes(&self) -> Option<usize> {
+    /// Whether the commit waits for the unanswered transfer of another one.
+    pub fn is_behind_other(&self, id: RequestId) -> bool {
+        self.is_incomplete(id) && self.window.find_oldest_id().is_some_and(|oldest| oldest != id)
+    }
+
+    /// Returns the time for which a new commit of `byte_count` bytes must stay valid, besides the
+    /// round trip of its last part.
+    pub fn estimate_upload_time(&self, byte_count: usize, assumes_slow_link: bool) -> Duration {
+        let total_bytes = self.count_unsent_bytes(SizeClass::Large) + byte_count;
+        match assumes_slow_link || self.is_slow() {
+            true => Duration::from_secs_f64(total_bytes as f64 / MIN_BYTES_PER_S),
+            false => {
+                self.window.get_round_trip() * (total_bytes / self.window.get_window_bytes()) as u32
+            }
+        }
+    }
+
+    /// Returns the bytes of commits of `class` that the link can take for the next block, if it is the
+    /// limit. Unless that is 0, it also takes any one checkpoint.
+    pub fn get_block_bytes(&self, class: SizeClass) -> Option<usize> {
         let bytes_per_s = self.window.get_limiting_bytes_per_s()?;
         let block_bytes = (BANDWIDTH_MARGIN * bytes_per_s * BLOCK_TIME.as_secs_f64()) as usize;
-        Some(block_bytes.max(2 * MIN_WINDOW_BYTES).saturating_sub(self.count_unsent_bytes()))
+        Some(block_bytes.max(2 * MIN_WINDOW_BYTES).saturating_sub(self.count_unsent_bytes(class)))
     }
 
-    fn count_unsent_bytes(&self) -> usize {
-        self.queue.iter().map(|commit| commit.unsent.len()).sum()
+    /// Counts the commits of `max_class` or smaller.
+    fn count_unsent_bytes(&self, max_class: SizeClass) -> usize {
+        let is_counted =
+            |it: &&QueuedCommit| max_class == SizeClass::Large || it.class.size == SizeClass::Small;
+        self.queue.iter().filter(is_counted).map(|commit| commit.unsent.len()).sum()
     }
 
-    fn is_queued(&self, id: RequestId) -> bool {
+    pub fn is_queued(&self, id: RequestId) -> bool {
         self.queue.iter().any(|commit| commit.id == id)
+    }
+
+    /// Whether the voter has not confirmed all of the commit.
+    pub fn is_incomplete(&self, id: RequestId) -> bool {
+        self.is_queued(id) || self.window.is_unanswered(id)
     }
 }

@@ -18,7 +18,7 @@ use leasehold_protocol::{
 };
 
 use super::loader::Loader;
-use super::uplink::Uplink;
+use super::uplink::{Uplink, UploadClass, UploadPriority};
 use crate::engine::LedgerAction;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(200);
@@ -180,7 +180,8 @@ impl Voters {
     }
 
     /// Drops the commit if there is no route, as `send_to_leader` does.
-    pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, is_renewal: bool, now: Time) {
+    pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, class: UploadClass, now: Time) {
+        let is_renewal = class.priority == UploadPriority::Renewal;
         if is_renewal {
             let copy_count = if self.is_renewal_late { self.count_bypasses() } else { 1 };
             for _ in 0..copy_count {
@@ -189,7 +190,7 @@ impl Voters {
             }
         }
         let Some(node) = self.find_source() else { return };
-        match self.uplink.push_commit(id, encoding, is_renewal, now) {
+        match self.uplink.push_commit(id, encoding, class, now) {
             Some(request) => self.send_request(node, request),
             None => self.continue_transfers(now),
         }

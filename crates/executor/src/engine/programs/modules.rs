@@ -3,7 +3,8 @@
 //! Matches and replicas own their module. Everything here but the cache refers to it weakly, so
 //! its read, its compilation and its memory end with its last user.
 //!
-//! One part of one module is on the link at a time, so a block waits behind at most that.
+//! One range of one module is on the link at a time. It is sized to the link, so that a block waits
+//! behind it only briefly.
 
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, VecDeque};
@@ -18,7 +19,13 @@ use leasehold_runtime::{CompileError, MAX_UNTIMED_FUEL, Program};
 use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
 use crate::engine::ledger::voters::Voters;
 
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new route or a refusal repeats a read at once, so this only covers a dropped request. A copy
+/// of a read that is merely slow would slow the link further.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// A range is halved if it takes this much longer than the fastest one, and doubled if it is within half of that.
+const TARGET_DELAY: Duration = Duration::from_millis(300);
+const MIN_RANGE_BYTES: usize = 1024;
+const INITIAL_RANGE_BYTES: usize = 2 * 1024;
 const MAX_CACHED_MODULES: usize = 64;
 /// They are a block apart, which also paces a match that no executor can run.
 const MAX_ATTEMPTS: u8 = 5;
@@ -97,6 +104,37 @@ struct Read {
     bytes: Vec<u8>,
 }
 
+/// A read that is on the link.
+struct Request {
+    id: RequestId,
+    length: usize,
+    send_time: Time,
+}
+
+/// Adapts the length of the ranges to one route.
+struct RangeSizer {
+    byte_count: usize,
+    min_delay: Duration,
+}
+
+impl Default for RangeSizer {
+    fn default() -> Self {
+        Self { byte_count: INITIAL_RANGE_BYTES, min_delay: Duration::MAX }
+    }
+}
+
+impl RangeSizer {
+    fn record_delay(&mut self, delay: Duration) {
+        self.min_delay = self.min_delay.min(delay);
+        let byte_count = match delay - self.min_delay {
+            excess if excess > TARGET_DELAY => self.byte_count / 2,
+            excess if excess < TARGET_DELAY / 2 => self.byte_count * 2,
+            _ => self.byte_count,
+        };
+        self.byte_count = byte_count.clamp(MIN_RANGE_BYTES, MODULE_PART_BYTES);
+    }
+}
+
 #[derive(Default)]
 pub(in crate::engine) struct Modules {
     /// That of the chain.
@@ -108,7 +146,8 @@ pub(in crate::engine) struct Modules {
     reads: VecDeque<Read>,
     /// The reads that continue after the next block.
     retries: Vec<Read>,
-    request: Option<RequestId>,
+    request: Option<Request>,
+    sizer: RangeSizer,
     request_at: Time,
     jobs: VecDeque<CompilationJob>,
 }
@@ -160,19 +199,29 @@ impl Modules {
                 (_, self.request) = (self.reads.pop_front(), None);
                 continue;
             };
-            let id = *self.request.get_or_insert_with(|| voters.allocate_request_id());
-            let index = (read.bytes.len() / MODULE_PART_BYTES) as u8;
+            let (id, offset) = (voters.allocate_request_id(), read.bytes.len());
+            let length = self.sizer.byte_count.min(MODULE_PART_BYTES - offset % MODULE_PART_BYTES);
+            self.request = Some(Request { id, length, send_time: now });
+            let (offset, length) = (offset as u32, length as u32);
             let (consistency, query) =
-                (Consistency::MinHeight(height), Query::ModulePart { owner, hash, index });
+                (Consistency::MinHeight(height), Query::ModulePart { owner, hash, offset, length });
             voters.send_to_leader(LedgerRequest::Query { id, consistency, query });
             self.request_at = now + READ_TIMEOUT;
         }
     }
 
-    pub fn handle_part(&mut self, id: RequestId, part: &[u8]) {
-        let Some(mut read) = self.take_answered(id) else { return };
+    /// Repeats the request, because the route to the ledger has changed.
+    pub fn restart_read(&mut self) {
+        (self.request_at, self.sizer) = (Time::ZERO, RangeSizer::default());
+    }
+
+    pub fn handle_part(&mut self, id: RequestId, part: &[u8], now: Time) {
+        let Some((request, mut read)) = self.take_answered(id) else { return };
+        if part.len() == self.sizer.byte_count {
+            self.sizer.record_delay(now - request.send_time);
+        }
         read.bytes.extend_from_slice(part);
-        if part.len() == MODULE_PART_BYTES {
+        if part.len() == request.length {
             self.reads.push_back(read);
         } else if let Some(module) = read.module.upgrade()
             && let state = &mut *module.borrow_state()
@@ -187,15 +236,15 @@ impl Modules {
 
     /// A program is removed only after its matches have ended, which the feed may not show yet.
     pub fn handle_refusal(&mut self, id: RequestId) {
-        if let Some(read) = self.take_answered(id) {
+        if let Some((_, read)) = self.take_answered(id) {
             self.retries.push(read);
         }
     }
 
-    fn take_answered(&mut self, id: RequestId) -> Option<Read> {
-        self.request.take_if(|awaited| *awaited == id)?;
+    fn take_answered(&mut self, id: RequestId) -> Option<(Request, Read)> {
+        let request = self.request.take_if(|awaited| awaited.id == id)?;
         self.request_at = Time::ZERO;
-        self.reads.pop_front()
+        Some((request, self.reads.pop_front()?))
     }
 
     pub fn poll_job(&mut self) -> Option<CompilationJob> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use leasehold_machine::{Applied, DelegationMachine, Transition, Writer};
 use leasehold_protocol::limits::MAX_RESULT_BYTES;
 use leasehold_protocol::prefetch::prefetch_memory;
-use leasehold_protocol::{Ending, Error, LogEntry, Time};
+use leasehold_protocol::{Ending, Error, HOST_FAILURE_PREFIX, LogEntry, Time};
 use leasehold_runtime::Cause;
 
 use super::modules::ModuleState;
@@ -116,7 +116,7 @@ impl Programs {
             }
             // The ledger starts a successor on another executor, or leaves the match resumable.
             ModuleState::Unavailable(reason) => {
-                let message = format!("the executor cannot run the program: {reason}");
+                let message = format!("{HOST_FAILURE_PREFIX}{reason}");
                 context.delegations.set_program_error(index, &message, now);
                 context.delegations.schedule.raise_urgency(index, Urgency::Moved);
                 return None;

@@ -53,7 +53,7 @@ pub(super) struct Group {
     relocation_count: u32,
     pub plan: SwitchPlan,
     writer_probe: Option<WriterProbe>,
-    /// No writer reaches this executor, so the present standby is asked to take over.
+    /// This executor cannot serve or commit the group, so the present standby is asked to take over.
     is_handing_over: bool,
 }
 
@@ -223,7 +223,7 @@ impl Group {
     }
 
     pub fn start_handover(&mut self) {
-        tracing::warn!(group = %self.info.id, "no writer reaches the group; handing it over");
+        tracing::warn!(group = %self.info.id, "handing the group over to its standby");
         self.is_handing_over = true;
     }
 

@@ -279,6 +279,18 @@ impl Groups {
         }
     }
 
+    /// Asks the group's standby to take over. Returns false if it has none, or was asked recently.
+    pub fn request_handover(&mut self, id: GroupId, now: Time) -> bool {
+        let Some(group) = self.groups.get_mut(&id).filter(|it| it.is_protected()) else {
+            return false;
+        };
+        let time = *self.handover_times.entry(id).or_insert_with(|| {
+            group.start_handover();
+            now
+        });
+        time == now
+    }
+
     fn handle_client_report(
         &mut self,
         context: &mut StandbyContext<'_>,

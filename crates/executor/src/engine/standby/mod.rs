@@ -36,6 +36,7 @@ pub use self::stream::StreamAction;
 pub(super) use self::switch::Role;
 use super::clients::channels::Channels;
 pub use super::clients::stream_buffer::StreamId;
+use super::ledger::uplink::UploadClass;
 use super::ledger::voters::Voters;
 use super::programs::Programs;
 use super::state::delegations::Delegations;
@@ -174,7 +175,7 @@ impl Standby {
             };
             let encoding = transaction.sign(&context.config.key).encoding;
             let id = context.voters.allocate_request_id();
-            context.voters.send_commit(id, encoding, true, context.now);
+            context.voters.send_commit(id, encoding, UploadClass::RENEWAL, context.now);
         }
     }
 }

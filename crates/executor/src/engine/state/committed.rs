@@ -8,8 +8,8 @@ use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress, cou
 use leasehold_model::Change;
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    Budget, Checkpoint, Grant, Height, KeyTable, PromotedMember, RecordIndex, RecordSet, Sequence,
-    apply_delta_in_place, truncate_checksum,
+    Assignment, Budget, Checkpoint, Grant, Height, KeyTable, PromotedMember, RecordIndex,
+    RecordSet, Sequence, SlotUpdate, apply_delta_in_place, truncate_checksum,
 };
 use smallvec::SmallVec;
 
@@ -51,13 +51,15 @@ enum PendingRecords {
     Delta(Bytes),
     /// Copying takes less time than decoding a modeled delta.
     Copy(Box<RecordSet>),
+    Unchanged,
 }
 
 impl CommittedState {
     pub fn new(grant: Grant, machine: &DelegationMachine) -> Self {
         let get_progress = |slot: &Slot| {
             let state = grant.slots.iter().find(|state| state.slot == slot.get_index())?;
-            Some(SlotProgress { count: state.count, epoch_count: state.epoch_starts.len() })
+            let epoch_count = state.epoch_starts.len();
+            Some(SlotProgress { count: state.count, epoch_count, rank: Some(state.rank) })
         };
         Self {
             slots: machine
@@ -83,7 +85,7 @@ impl CommittedState {
     pub fn from_promotion(member: &PromotedMember, machine: &DelegationMachine) -> Self {
         let get_progress = |slot: &Slot| {
             let count = member.committed_counts.iter().find(|count| count.0 == slot.get_index());
-            SlotProgress { count: count.map_or(0, |count| count.1), epoch_count: 0 }
+            SlotProgress { count: count.map_or(0, |count| count.1), epoch_count: 0, rank: None }
         };
         Self {
             keys: KeyTable::default(),
@@ -164,6 +166,33 @@ impl CommittedState {
         (checkpoint, state)
     }
 
+    /// Encodes only the ranks of the holders whose fence is uncommitted, if there are any.
+    pub fn encode_fence(
+        &self,
+        machine: &DelegationMachine,
+        assignment: &Assignment,
+    ) -> Option<(Checkpoint, PendingState)> {
+        let (mut updates, mut slots) = (Vec::new(), SlotProgresses::new());
+        for (position, slot) in machine.get_slots().iter().enumerate() {
+            let mut progress = self.get_slot_progress(position);
+            if slot.has_uncommitted_fence(progress, assignment) {
+                progress.rank = slot.get_progress().rank;
+                let new_epochs = progress.rank.map(|rank| (Vec::new(), rank));
+                updates.push(SlotUpdate {
+                    slot: slot.get_index(),
+                    count: progress.count,
+                    new_epochs,
+                });
+            }
+            slots.push(progress);
+        }
+        updates.first()?;
+        updates.sort_unstable_by_key(|update| update.slot);
+        let (records, sequence) = (PendingRecords::Unchanged, self.sequence);
+        let state = PendingState { records, keys: None, added_bytes: 0, sequence, slots };
+        Some((Checkpoint::create_fence(machine.get_number(), sequence, updates), state))
+    }
+
     pub fn commit_state(&mut self, state: PendingState, height: Height) {
         if let Some((keys, sources)) = state.keys.map(|keys| *keys) {
             self.records.select_records(&sources);
@@ -176,6 +205,7 @@ impl CommittedState {
                     .expect("the ledger applied this delta to the same records");
             }
             PendingRecords::Copy(records) => self.records = *records,
+            PendingRecords::Unchanged => {}
         }
         self.charged_bytes =
             (self.records.get_value_bytes() + count_key_charge(self.keys.get_keys())) as u32;

@@ -56,6 +56,8 @@ pub(in crate::engine) struct Delegation {
     pub is_promoted: bool,
     /// That of its final checkpoint, if it is moved.
     pub move_ending: Ending,
+    /// When it started here.
+    pub start_time: Time,
     pub(super) serial: u64,
     /// The last contact on a writer's channel that has since closed.
     pub former_writer_contact: Time,
@@ -88,6 +90,7 @@ impl Delegation {
             granted_bytes: value_bytes,
             is_promoted: false,
             move_ending: Ending::Moved,
+            start_time: Time::ZERO,
             serial: 0,
             former_writer_contact: Time::ZERO,
             waiting_slots: BTreeMap::new(),

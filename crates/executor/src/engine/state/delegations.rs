@@ -79,6 +79,7 @@ impl Delegations {
 
     pub fn set_budget(&mut self, budget: Budget) {
         self.budget = budget;
+        self.schedule.fence_milliwrites = count_milliwrites(&budget, 0, 1);
     }
 
     pub fn len(&self) -> usize {
@@ -116,7 +117,8 @@ impl Delegations {
         let period = terms.program.and_then(|program| program.get_tick_period());
         let timer = period.map(|period| Timer::from_grant(period, &grant, self.clock, now));
         let committed = CommittedState::new(grant, &machine);
-        self.insert(Delegation::new(machine, committed, identity, terms, timer))
+        let delegation = Delegation::new(machine, committed, identity, terms, timer);
+        self.insert(Delegation { start_time: now, ..delegation })
     }
 
     /// Serves a standby's replica, in which the block at `height` promoted `lease`. It has no
@@ -137,6 +139,7 @@ impl Delegations {
         let index = self.insert(Delegation {
             former_writer_contact: now,
             is_promoted: true,
+            start_time: now,
             ..Delegation::new(
                 state.machine,
                 committed,

@@ -26,6 +26,12 @@ const EXPECTED_CHANGE_DELAY: Duration = Duration::from_millis(200);
 const MEAN_COST_PENALTY_MS: u64 = 50;
 /// Less than a block time, so a checkpoint that has skipped a block gains more than it can lose.
 const MAX_COST_PENALTY_MS: u64 = 200;
+/// The share of periodic checkpoints while more urgent ones could use all credit, as on the ledger.
+const PERIODIC_PERCENT: i64 = 30;
+/// A periodic checkpoint that has been due for less than this is not starving.
+const MIN_OVERDUE_TIME: Duration = BLOCK_TIME.saturating_mul(2);
+/// A checkpoint up to this cost carries a fence itself. That is four times the cost of a fence alone.
+const MAX_FENCE_CARRIER_MILLIWRITES: u32 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::engine) enum Urgency {
@@ -34,6 +40,12 @@ pub(in crate::engine) enum Urgency {
     Moved,
     Explicit,
     Final,
+    /// A periodic checkpoint that gets the share which more urgent ones have used.
+    Overdue,
+    /// An open waits until its holder's rank has committed.
+    Fence,
+    /// No writer is heard, so a revoke may follow.
+    Silent,
     Revoked,
 }
 
@@ -60,13 +72,23 @@ struct Entry {
     delay_ms: u32,
     /// The cost of the last checkpoint, as an estimate of the next.
     milliwrites: u32,
+    /// The cost of the last checkpoint if it exceeded its credit, or else 0.
+    missed_milliwrites: u32,
     /// The cost of rewriting all initial bytes, or 0 if that is large or the records outgrew it.
     rewrite_milliwrites: u16,
     cost_source: CostSource,
     weight: u8,
-    /// Never `Explicit`, and never decreases.
+    /// `Periodic`, or the reason why the next checkpoint is the last. It never decreases.
     urgency: Urgency,
+    /// Stays until the transactions so far have committed.
+    is_silent: bool,
+    /// The checkpoint in flight was taken after `is_silent` was set, and is not the last.
+    covers_silence: bool,
     is_explicit: bool,
+    is_overdue: bool,
+    /// A fence waits for the next checkpoint, and one is in the checkpoint in flight.
+    has_fence: bool,
+    has_sent_fence: bool,
     is_in_flight: bool,
 }
 
@@ -78,11 +100,17 @@ impl Entry {
         explicit_refill_at: Time::ZERO,
         delay_ms: 0,
         milliwrites: 0,
+        missed_milliwrites: 0,
         rewrite_milliwrites: 0,
         cost_source: CostSource::OtherDelegations,
         weight: 1,
         urgency: Urgency::Periodic,
+        is_silent: false,
+        covers_silence: false,
         is_explicit: false,
+        is_overdue: false,
+        has_fence: false,
+        has_sent_fence: false,
         is_in_flight: false,
     };
 
@@ -91,16 +119,30 @@ impl Entry {
     fn get_due_urgency(&self, time: Time) -> Option<Urgency> {
         if self.is_in_flight {
             None
-        } else if self.is_explicit
-            && self.changed_at != Time::MAX
-            && self.explicit_refill_at <= time + EXPLICIT_PERIOD * (EXPLICIT_BURST - 1)
+        } else if self.is_silent {
+            Some(self.urgency.max(Urgency::Silent))
+        } else if self.has_fence && self.urgency == Urgency::Periodic && self.admits_explicit(time)
         {
+            Some(Urgency::Fence)
+        } else if self.is_overdue {
+            Some(self.urgency.max(Urgency::Overdue))
+        } else if self.is_explicit && self.changed_at != Time::MAX && self.admits_explicit(time) {
             Some(self.urgency.max(Urgency::Explicit))
         } else {
             let waited_nanos = time.as_nanos().checked_sub(self.changed_at.as_nanos());
             let is_due = waited_nanos.is_some_and(|n| n >= u64::from(self.delay_ms) * 1_000_000);
             (is_due || self.urgency != Urgency::Periodic).then_some(self.urgency)
         }
+    }
+
+    #[inline]
+    fn admits_explicit(&self, time: Time) -> bool {
+        self.explicit_refill_at <= time + EXPLICIT_PERIOD * (EXPLICIT_BURST - 1)
+    }
+
+    #[inline]
+    fn is_fence_alone(&self, urgency: Urgency) -> bool {
+        urgency == Urgency::Fence && self.milliwrites > MAX_FENCE_CARRIER_MILLIWRITES
     }
 
     #[inline]
@@ -152,6 +194,10 @@ pub(in crate::engine) struct Schedule {
     oldest_committed_at: Option<Time>,
     /// The value for the next `Commit::commit_lag_ms`.
     commit_lag_ms: u32,
+    /// What periodic checkpoints lack of `PERIODIC_PERCENT`, in hundredths of a milliwrite.
+    periodic_deficit: i64,
+    /// The cost of a checkpoint that has only the holders' ranks.
+    pub fence_milliwrites: u32,
 }
 
 impl Schedule {
@@ -199,6 +245,23 @@ impl Schedule {
         self.is_demand_stale = true;
     }
 
+    /// Makes the delegation's uncommitted transactions, or its end, precede all but revoked ones.
+    pub fn mark_silent(&mut self, index: DelegationIndex) {
+        let entry = &mut self.entries[index];
+        entry.is_silent = entry.changed_at.min(entry.sent_changed_at) != Time::MAX
+            || entry.urgency != Urgency::Periodic;
+        entry.covers_silence = false;
+        self.is_demand_stale |= entry.is_silent;
+    }
+
+    /// Returns the urgency of the delegation's checkpoint in flight, which can rise meanwhile.
+    pub fn get_upload_urgency(&self, index: DelegationIndex) -> Urgency {
+        match self.entries[index] {
+            Entry { is_silent: true, urgency, .. } => urgency.max(Urgency::Silent),
+            Entry { urgency, .. } => urgency,
+        }
+    }
+
     /// Whether the delegation's next checkpoint is its last.
     pub fn is_ending(&self, index: DelegationIndex) -> bool {
         self.entries[index].urgency != Urgency::Periodic
@@ -229,11 +292,68 @@ impl Schedule {
         self.request_explicit(index, now);
     }
 
-    /// Requests an explicit checkpoint for a new slot epoch. Any writer can start one, so the rate
-    /// limit applies.
+    /// Requests a checkpoint for a new slot epoch. Any writer can start one, so the rate limit of
+    /// explicit checkpoints applies.
     pub fn request_fence_commit(&mut self, index: DelegationIndex, now: Time) {
         self.mark_changed(index, 0, now);
-        self.request_explicit(index, now);
+        let entry = &mut self.entries[index];
+        (entry.has_fence, entry.explicit_refill_at) = (true, entry.explicit_refill_at.max(now));
+        self.is_demand_stale = true;
+    }
+
+    /// Whether the checkpoint that is due with `urgency` should have only the holders' ranks.
+    pub fn is_fence_alone(&self, index: DelegationIndex, urgency: Urgency) -> bool {
+        self.entries[index].is_fence_alone(urgency)
+    }
+
+    /// As `start_checkpoint`, for one that has only the holders' ranks.
+    pub fn start_fence(&mut self, index: DelegationIndex) {
+        let entry = &mut self.entries[index];
+        (entry.is_in_flight, entry.has_fence, entry.has_sent_fence) = (true, false, true);
+        (entry.covers_silence, entry.explicit_refill_at) =
+            (false, entry.explicit_refill_at + EXPLICIT_PERIOD);
+    }
+
+    /// Follows `set_cost` if the checkpoint did not fit a credit for `estimated_milliwrites`. It may
+    /// grow as much again before the next credit, so the estimate gets a margin.
+    pub fn record_miss(
+        &mut self,
+        index: DelegationIndex,
+        estimated_milliwrites: u32,
+        max_milliwrites: u32,
+    ) {
+        let entry = &mut self.entries[index];
+        let cost = entry.milliwrites;
+        let (previous, max_margin) = match std::mem::replace(&mut entry.missed_milliwrites, cost) {
+            0 => (estimated_milliwrites, cost / 4),
+            missed => (missed, cost),
+        };
+        let margin = (2 * cost.saturating_sub(previous)).min(max_margin);
+        entry.milliwrites = (cost + margin).min(max_milliwrites).max(cost);
+    }
+
+    /// Spends the deficit on the oldest periodic checkpoints. It accumulates until the first fits.
+    fn promote_overdue(&mut self, now: Time) {
+        if self.periodic_deficit <= 0 {
+            self.periodic_deficit = 0;
+            return;
+        }
+        let is_starving = |candidate: &Candidate| {
+            candidate.urgency == Urgency::Periodic
+                && self.entries[candidate.get_index()].get_due_urgency(now)
+                    == Some(Urgency::Periodic)
+        };
+        let mut starving: BinaryHeap<_> =
+            self.iterate_candidates(now - MIN_OVERDUE_TIME).filter(is_starving).collect();
+        while let Some(candidate) = starving.pop() {
+            let cost = i64::from(candidate.milliwrites) * (100 - PERIODIC_PERCENT);
+            if cost > self.periodic_deficit {
+                return;
+            }
+            self.periodic_deficit -= cost;
+            self.entries[candidate.get_index()].is_overdue = true;
+        }
+        self.periodic_deficit = 0;
     }
 
     pub fn set_cost(&mut self, index: DelegationIndex, milliwrites: u32) {
@@ -275,16 +395,29 @@ impl Schedule {
         entry.expected_until = now + EXPECTED_CHANGE_DELAY;
         entry.sent_changed_at = std::mem::replace(&mut entry.changed_at, Time::MAX);
         (entry.is_in_flight, entry.is_explicit) = (true, false);
-        if urgency == Urgency::Explicit {
+        entry.covers_silence = entry.is_silent && entry.urgency == Urgency::Periodic;
+        entry.has_sent_fence = std::mem::take(&mut entry.has_fence);
+        (entry.is_overdue, entry.missed_milliwrites) = (false, 0);
+        if matches!(urgency, Urgency::Explicit | Urgency::Fence) {
             entry.explicit_refill_at += EXPLICIT_PERIOD;
         }
+        let percent = match urgency {
+            Urgency::Periodic => PERIODIC_PERCENT - 100,
+            Urgency::Overdue | Urgency::Silent | Urgency::Revoked => 0,
+            _ => PERIODIC_PERCENT,
+        };
+        self.periodic_deficit += i64::from(entry.milliwrites) * percent;
     }
 
     pub fn finish_checkpoint(&mut self, index: DelegationIndex, is_committed: bool) {
         let entry = &mut self.entries[index];
         let sent_changed_at = std::mem::replace(&mut entry.sent_changed_at, Time::MAX);
         entry.is_in_flight = false;
+        entry.has_fence |= std::mem::take(&mut entry.has_sent_fence) && !is_committed;
         if is_committed {
+            // A checkpoint that was in flight when the silence began may lack the last transactions.
+            entry.is_silent &= !entry.covers_silence
+                && (entry.changed_at != Time::MAX || entry.urgency != Urgency::Periodic);
             let oldest = self.oldest_committed_at.unwrap_or(Time::MAX);
             self.oldest_committed_at = Some(oldest.min(sent_changed_at));
         } else {
@@ -331,11 +464,17 @@ impl Schedule {
     /// Returns the checkpoints that are due at `time`, in no order.
     pub fn iterate_candidates(&self, time: Time) -> impl Iterator<Item = Candidate> {
         self.entries.iter().enumerate().filter_map(move |(index, entry)| {
+            let urgency = entry.get_due_urgency(time)?;
+            let is_fence_alone = entry.is_fence_alone(urgency);
             Some(Candidate {
-                urgency: entry.get_due_urgency(time)?,
+                urgency,
                 weighted_age_ms: entry.get_weighted_age_ms(time),
                 index: Reverse(index as u32),
-                milliwrites: entry.milliwrites,
+                milliwrites: if is_fence_alone {
+                    self.fence_milliwrites
+                } else {
+                    entry.milliwrites
+                },
             })
         })
     }
@@ -344,6 +483,7 @@ impl Schedule {
     pub fn compute_demand(&mut self, now: Time, count_writes: impl Fn(u32) -> u32) -> Demand {
         self.is_demand_stale = false;
         self.estimate_first_checkpoints();
+        self.promote_overdue(now);
         // Weights make ages grow at different rates, so the order is that at the snapshots. In
         // the order at `now`, the credit for a large checkpoint would go to those that overtake it.
         let snapshot_time = now + DEMAND_HORIZON;
@@ -370,7 +510,7 @@ impl Schedule {
                 bucket.milliwrites += milliwrites;
             } else {
                 demand.backlogs[class].urgent_milliwrites += milliwrites;
-                if candidate.urgency == Urgency::Revoked {
+                if candidate.urgency >= Urgency::Silent {
                     demand.backlogs[class].revoked_milliwrites += milliwrites;
                 }
             }

@@ -1,0 +1,117 @@
+//! Gives up single delegations, so that each commits or ends without affecting the lease.
+//!
+//! | Cause | Found by |
+//! |---|---|
+//! | No writer reaches it | `UnreachableReports` |
+//! | Its checkpoints do not reach the ledger | `UploadMonitor` |
+//! | The ledger refuses its checkpoints | `RefusalMonitor` |
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
+use leasehold_protocol::wire::LedgerRequest;
+use leasehold_protocol::{
+    Body, DelegationNumber, PrincipalId, Time, Transaction, UnreachableRevoke,
+    WRITER_SILENCE_TIMEOUT,
+};
+
+use super::ledger::voters::Voters;
+use super::state::delegations::DelegationIndex;
+use super::{Engine, EngineConfig};
+
+/// Covers any round trip at which a lease can be renewed.
+const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
+/// A delegation that was promoted here more recently may have stalled on its other executor too.
+const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
+
+impl Engine {
+    pub(super) fn revoke_unreachable(&mut self, now: Time) {
+        let Self { unreachable, delegations, channels, feed, .. } = self;
+        let indexes = unreachable.check_writers(feed.get_height(), delegations, channels, now);
+        self.checkpointer.commits.update_uploads(&mut self.voters, &self.delegations);
+        self.send_revokes(indexes, "no writer reaches these delegations", true, now);
+    }
+
+    /// Follows each block. Ends the delegations whose checkpoints are lost or refused repeatedly.
+    pub(super) fn end_stalled_delegations(&mut self, now: Time) {
+        let commits = &mut self.checkpointer.commits;
+        if commits.refusals.is_limit_exceeded() || commits.upload.is_limit_exceeded() {
+            tracing::error!("a delegation neither commits nor ends; giving up the lease");
+            return self.abandon_lease(now);
+        }
+        let (refused, stalled) =
+            (commits.refusals.take_due_revokes(), commits.upload.take_due_revokes());
+        let refused = refused.into_iter().filter_map(|it| self.delegations.find_index(it));
+        let cause = "the ledger refuses the checkpoints of these delegations";
+        self.send_revokes(refused.collect(), cause, false, now);
+        let mut indexes = Vec::new();
+        for (number, is_repeated) in stalled {
+            let Some(index) = self.delegations.find_index(number) else { continue };
+            let delegation = &self.delegations[index];
+            let is_new = delegation.is_promoted && now - delegation.start_time < MIN_HANDOVER_AGE;
+            if is_repeated || is_new || !self.request_handover(index, now) {
+                indexes.push(index);
+            }
+        }
+        let cause = "the checkpoints of these delegations do not reach the ledger";
+        self.send_revokes(indexes, cause, false, now);
+    }
+
+    /// Asks the delegation's standby, which has its uncommitted transactions, to take its group
+    /// over. Returns false if it has none.
+    fn request_handover(&mut self, index: DelegationIndex, now: Time) -> bool {
+        self.delegations[index].get_gate().is_some_and(|gate| {
+            self.standby.groups.request_handover(self.channels.gates[gate.into()].group, now)
+        })
+    }
+
+    /// With `may_widen`, one write may revoke all delegations of an owner that has no writer here.
+    fn send_revokes(
+        &mut self,
+        indexes: Vec<DelegationIndex>,
+        cause: &str,
+        may_widen: bool,
+        now: Time,
+    ) {
+        let Self { delegations, channels, voters, config, .. } = self;
+        let (Some(lease), height) = (self.lease.get_id(), self.feed.get_height()) else { return };
+        let mut owners: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
+        for index in indexes.into_iter().filter(|&it| !delegations.schedule.is_revoked(it)) {
+            let delegation = &delegations[index];
+            owners.entry(delegation.owner).or_default().push(delegation.assignment.number);
+        }
+        let budget = delegations.get_budget();
+        let max_length = (budget.get_max_transaction_writes() * budget.max_delegations_per_write)
+            .min(ITEMS_PER_WRITE) as usize;
+        let is_served = |owner| {
+            delegations.list_indexes().into_iter().map(|index| &delegations[index]).any(|other| {
+                other.owner == owner
+                    && now - channels.get_writer_contact_time(other) < WRITER_SILENCE_TIMEOUT / 2
+            })
+        };
+        for (owner, numbers) in owners {
+            let is_slow = numbers.len() > max_length && budget.has_slow_lists();
+            let lists: Vec<_> = match may_widen && is_slow && !is_served(owner) {
+                true => vec![None],
+                false => numbers.chunks(max_length).map(|list| Some(list.into())).collect(),
+            };
+            for numbers in lists {
+                tracing::warn!(%owner, ?numbers, "{cause}; revoking them");
+                send_revoke(config, voters, UnreachableRevoke { lease, owner, height, numbers });
+            }
+        }
+    }
+}
+
+pub(super) fn send_revoke(config: &EngineConfig, voters: &mut Voters, revoke: UnreachableRevoke) {
+    let transaction = Transaction {
+        chain_id: config.chain_id,
+        signer: config.key.get_public_key(),
+        valid_until_height: revoke.height + REVOKE_VALIDITY_BLOCKS,
+        nonce: 0,
+        body: Body::RevokeUnreachable(revoke),
+    };
+    let encoding = transaction.sign(&config.key).encoding;
+    voters.send_urgent(|id| LedgerRequest::Relay { id, transaction: encoding.clone() });
+}

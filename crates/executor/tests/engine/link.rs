@@ -1,0 +1,48 @@
+//! A model of the path from an executor to the voters, which all its connections share.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use leasehold_protocol::wire::{LedgerRequest, encode_value};
+use leasehold_protocol::{NodeIndex, Time};
+
+#[derive(Default)]
+pub struct Link {
+    pub bytes_per_s: Option<f64>,
+    /// Responses arrive at once, so this is the round trip.
+    pub delay: Duration,
+    /// A larger request is lost, and blocks its connection as in TCP.
+    pub max_request_bytes: Option<usize>,
+    blocked_voters: BTreeSet<NodeIndex>,
+    idle_time: Time,
+    requests: VecDeque<(Time, NodeIndex, LedgerRequest)>,
+}
+
+impl Link {
+    pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest, now: Time) {
+        let byte_count = encode_value(&request).len();
+        if self.max_request_bytes.is_some_and(|max_bytes| byte_count > max_bytes) {
+            self.blocked_voters.insert(node);
+        }
+        if !self.blocked_voters.contains(&node) {
+            let seconds = self.bytes_per_s.map_or(0.0, |rate| byte_count as f64 / rate);
+            self.idle_time = self.idle_time.max(now) + Duration::from_secs_f64(seconds);
+            self.requests.push_back((self.idle_time + self.delay, node, request));
+        }
+    }
+
+    pub fn reset_connection(&mut self, node: NodeIndex, now: Time) {
+        self.blocked_voters.remove(&node);
+        self.requests.retain(|(_, other, _)| *other != node);
+        self.idle_time = self.requests.back().map_or(now, |(time, ..)| *time - self.delay);
+    }
+
+    pub fn get_deadline(&self) -> Time {
+        self.requests.front().map_or(Time::MAX, |(time, ..)| *time)
+    }
+
+    pub fn poll_request(&mut self, now: Time) -> Option<(NodeIndex, LedgerRequest)> {
+        let (_, node, request) = self.requests.pop_front_if(|(time, ..)| *time <= now)?;
+        Some((node, request))
+    }
+}

@@ -1,0 +1,97 @@
+//! What follows the report of an unreachable executor.
+
+use std::time::Duration;
+
+use leasehold_protocol::*;
+
+use crate::checkpoints::get_end_reason;
+use crate::cluster::Cluster;
+use crate::fixture::*;
+use crate::uploads::Match;
+
+fn create_report(assignment: Assignment) -> Body {
+    Body::ReportUnreachable(UnreachableReport::Delegations(vec![assignment.number]))
+}
+
+#[test]
+fn revokes_while_blocks_are_over_a_second_apart() {
+    let mut fixture = Fixture::new();
+    let game = Match::start(&mut fixture, "m");
+    game.send_ping(&mut fixture);
+    fixture.submit(create_report(game.assignment)).unwrap();
+    for _ in 0..6 {
+        fixture.advance_time(Duration::from_millis(700));
+        fixture.run_blocks(1);
+    }
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+}
+
+#[test]
+fn revokes_at_a_round_trip_of_five_blocks() {
+    let mut fixture = Fixture::new();
+    let game = Match::start(&mut fixture, "m");
+    fixture.link.delay = Duration::from_millis(2000);
+    fixture.submit(create_report(game.assignment)).unwrap();
+    fixture.run_blocks(25);
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+}
+
+#[test]
+fn discounts_its_own_pause_from_the_silence() {
+    let mut fixture = Fixture::new();
+    let game = Match::start(&mut fixture, "m");
+    game.send_ping(&mut fixture);
+    fixture.submit(create_report(game.assignment)).unwrap();
+    fixture.is_paused = true;
+    fixture.advance_time(Duration::from_millis(4500));
+    fixture.is_paused = false;
+    for _ in 0..10 {
+        fixture.run_blocks(1);
+        game.send_ping(&mut fixture);
+    }
+    assert_eq!(fixture.get_info(game.assignment).revoke_height, None);
+}
+
+#[test]
+fn revokes_the_successor_of_a_move_if_no_writer_reaches_that_either() {
+    let mut cluster = Cluster::new(2);
+    let delegate = Delegate { reassigns: true, ..create_delegate("m", 1) };
+    let Effect::Delegated { mut assignment, .. } = cluster.submit(Body::Delegate(delegate)) else {
+        panic!("expected Delegated")
+    };
+    for expected_reason in [EndReason::Moved, EndReason::Revoked] {
+        cluster.submit(create_report(assignment));
+        cluster.run_blocks(14);
+        let end = cluster.executors[0].get_info(assignment).end.unwrap();
+        assert_eq!((end.reason, end.is_reverted), (expected_reason, false));
+        if let Continuation::Successor(successor) = end.continuation {
+            assignment = successor;
+        }
+    }
+}
+
+/// The silent match's 160 KiB need 6 s of the link, which the other matches keep full.
+#[test]
+fn returns_a_silent_delegation_ahead_of_a_backlog_on_the_link() {
+    let mut fixture = Fixture::new();
+    let mut others: Vec<_> =
+        (0..8).map(|it| Match::start(&mut fixture, &format!("o{it}"))).collect();
+    let mut game = Match::start(&mut fixture, "m");
+    (fixture.link.bytes_per_s, fixture.large_credit) = (Some(27_250.0), 100);
+    for step in 0..60 {
+        for (index, other) in others.iter_mut().enumerate() {
+            other.write_bytes(&mut fixture, if index == 0 { 300_000 } else { 4096 });
+        }
+        match step {
+            20 => {
+                game.send_ping(&mut fixture);
+                game.write_bytes(&mut fixture, 160 * 1024);
+            }
+            28 => _ = fixture.submit(create_report(game.assignment)).unwrap(),
+            _ => {}
+        }
+        fixture.run_blocks(1);
+    }
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+    assert_eq!(game.count_uncommitted(&fixture), 0);
+}

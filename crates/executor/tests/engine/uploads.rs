@@ -1,0 +1,124 @@
+//! On a slow, distant or lossy link, each delegation commits or ends, independently of the others.
+
+use std::time::Duration;
+
+use leasehold_protocol::limits::{MAX_RECORD_BYTES, count_blocks};
+use leasehold_protocol::wire::ExecutorRequest;
+use leasehold_protocol::*;
+
+use crate::checkpoints::{create_value, get_end_reason};
+use crate::client::*;
+use crate::fixture::*;
+
+/// 14.8 s.
+const MAX_LOCKED_BLOCKS: u64 = 37;
+const RECORD_COUNT: usize = 8;
+
+pub struct Match {
+    pub assignment: Assignment,
+    pub writer: Writer,
+}
+
+impl Match {
+    pub fn start(fixture: &mut Fixture, name: &str) -> Self {
+        let assignment = fixture.delegate(name, RECORD_COUNT);
+        Self { assignment, writer: fixture.open_writer(assignment) }
+    }
+
+    /// Applies `byte_count` random bytes in one transaction.
+    pub fn write_bytes(&mut self, fixture: &mut Fixture, byte_count: usize) {
+        let value = create_value(self.writer.count, byte_count);
+        let puts = (0..).zip(value.chunks(MAX_RECORD_BYTES)).map(|(id, it)| encode_put(id, it));
+        fixture.apply(&mut self.writer, &puts.collect::<Vec<_>>().concat()).unwrap();
+    }
+
+    pub fn send_ping(&self, fixture: &mut Fixture) {
+        fixture.send_requests(self.writer.connection, &[ExecutorRequest::Ping]);
+    }
+
+    pub fn count_uncommitted(&self, fixture: &Fixture) -> u64 {
+        self.writer.count - fixture.get_info(self.assignment).committed_sequence.0
+    }
+}
+
+#[test]
+fn ends_only_the_delegation_whose_packets_are_too_large() {
+    for byte_count in [1500, 3000, 6000, 12_000, 60_000, 400_000] {
+        let mut fixture = Fixture::new();
+        let [mut small, mut large] = ["small", "large"].map(|it| Match::start(&mut fixture, it));
+        fixture.link.max_request_bytes = Some(1000);
+        large.write_bytes(&mut fixture, byte_count);
+        for _ in 0..MAX_LOCKED_BLOCKS {
+            small.write_bytes(&mut fixture, 8);
+            fixture.run_blocks(1);
+        }
+        let end = get_end_reason(&fixture, large.assignment);
+        assert_eq!(end, Some((EndReason::Revoked, true)), "{byte_count} bytes");
+        fixture.run_blocks(10);
+        assert_eq!(fixture.get_info(small.assignment).revoke_height, None, "{byte_count} bytes");
+        assert_eq!(small.count_uncommitted(&fixture), 0, "{byte_count} bytes");
+    }
+}
+
+#[test]
+fn revokes_nothing_after_a_partition_that_the_lease_survives() {
+    let mut fixture = Fixture::new();
+    let mut game = Match::start(&mut fixture, "m");
+    for step in 0..40 {
+        fixture.holds_commits = (2..13).contains(&step);
+        game.write_bytes(&mut fixture, 8);
+        fixture.run_blocks(1);
+    }
+    let info = fixture.get_info(game.assignment);
+    assert_eq!((info.revoke_height, game.count_uncommitted(&fixture)), (None, 0));
+}
+
+#[test]
+fn commits_the_largest_checkpoint_and_small_ones_beside_it_at_64_kbit_per_s() {
+    let mut fixture = Fixture::new();
+    let [mut small, mut large] = ["small", "large"].map(|it| Match::start(&mut fixture, it));
+    (fixture.link.bytes_per_s, fixture.large_credit) = (Some(8000.0), 200);
+    large.write_bytes(&mut fixture, RECORD_COUNT * MAX_RECORD_BYTES);
+    for step in 0..count_blocks(Duration::from_secs(90)) {
+        small.write_bytes(&mut fixture, 8);
+        fixture.run_blocks(1);
+        assert!(small.count_uncommitted(&fixture) < 15, "block {step}");
+    }
+    assert_eq!(large.count_uncommitted(&fixture), 0);
+    assert_eq!(fixture.get_info(large.assignment).revoke_height, None);
+}
+
+#[test]
+fn commits_at_a_long_round_trip() {
+    for (round_trip_ms, byte_count) in [(400, 480_000), (900, 480_000), (1700, 8), (1700, 100_000)]
+    {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        fixture.link.delay = Duration::from_millis(round_trip_ms);
+        fixture.run_blocks(8);
+        game.write_bytes(&mut fixture, byte_count);
+        fixture.run_blocks(50);
+        let result = (game.count_uncommitted(&fixture), fixture.get_info(game.assignment).end);
+        assert_eq!(result, (0, None), "{byte_count} bytes at {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn applies_additions_that_are_announced_faster_than_one_per_round_trip() {
+    let mut fixture = Fixture::new();
+    fixture.link.delay = Duration::from_millis(900);
+    let assignment = fixture.delegate("m", 1);
+    for count in 1..=30 {
+        let request = AddKeys {
+            delegation: assignment.number,
+            keys: KeyList::new([format!("added/{count}")]).unwrap(),
+            unlocked_keys: KeyList::default(),
+            operations: Default::default(),
+            refunds: Default::default(),
+            request_id: String::new(),
+        };
+        fixture.submit(Body::AddKeys(request)).unwrap();
+    }
+    let (_, opened) = fixture.open_channel(create_open(assignment)).unwrap();
+    assert!(opened.snapshot.records.len() >= 28, "{} records", opened.snapshot.records.len());
+}
