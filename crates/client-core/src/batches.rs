@@ -40,6 +40,7 @@ pub(crate) enum Purpose {
     Resume(Placement, Vec<Member>),
     Revoke(Vec<Member>),
     Report(Vec<Member>),
+    PlayerReport(Credential),
     /// The budget decides how these handles' unreachable lease is reported.
     Budget(Arc<SigningKey>, LeaseId, Vec<Member>),
 }
@@ -118,6 +119,11 @@ impl Batches {
         add_member(&mut self.reports, key, lease, member);
     }
 
+    pub fn queue_player_report(&mut self, number: DelegationNumber, credential: Credential) {
+        self.queries
+            .push((Query::UnreachableDelegation(number), Purpose::PlayerReport(credential)));
+    }
+
     pub fn take_purpose(&mut self, id: RequestId) -> Option<Purpose> {
         self.purposes.remove(&id)
     }
@@ -147,7 +153,9 @@ impl Batches {
             let consistency = min_height.map_or(Consistency::Linearizable, Consistency::MinHeight);
             let read = ReadOptions { consistency, ..ReadOptions::default() };
             let credential = match &purpose {
-                Purpose::Fetch(_, credential) => Some(credential.clone()),
+                Purpose::Fetch(_, credential) | Purpose::PlayerReport(credential) => {
+                    Some(credential.clone())
+                }
                 _ => None,
             };
             let id =
@@ -225,7 +233,7 @@ impl Batches {
             Purpose::Report(members) if is_too_large => {
                 members.into_iter().map(|member| (member, Response::ReportTooLarge)).collect()
             }
-            Purpose::Report(_) => Vec::new(),
+            Purpose::Report(_) | Purpose::PlayerReport(_) => Vec::new(),
             Purpose::Leases(leases) => {
                 let answer = to_answer(reply);
                 for id in leases {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value, encode_value};
-use leasehold_protocol::{Demand, Error, LeaseId, NodeIndex, SignedTransaction, TransactionId};
+use leasehold_protocol::{DelegationNumber, Demand, Error, LeaseId, NodeIndex, SignedTransaction, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::{confirm_upload, refuse_request, report_undecided};
@@ -31,6 +31,7 @@ enum Message {
     Submit { request: RequestId, term: Term, transaction: Bytes },
     Upload { request: RequestId, part: Option<(u32, Bytes)> },
     UploadedCommit { request: RequestId, id: TransactionId, is_renewal: bool },
+    ReportUnreachable(DelegationNumber),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is handled at once and never stored")]
@@ -82,6 +83,9 @@ impl Forwarder {
                         Err(error) => refuse_request(requester, error),
                     },
                 );
+            }
+            &Command::ReportUnreachable { lease, number } => {
+                return Some(encode_message(leader, lease, Message::ReportUnreachable(number)));
             }
             Command::Detach { .. } => return None,
         };
@@ -138,6 +142,9 @@ impl Forwarder {
                     term,
                     transaction,
                 )
+            }
+            Message::ReportUnreachable(number) => {
+                Some(Received::Command(Command::ReportUnreachable { lease, number }))
             }
             Message::Response(response) if lease == NO_LEASE => {
                 self.return_response(response).map(Received::Response)

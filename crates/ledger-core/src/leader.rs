@@ -3,7 +3,7 @@
 //! The executors' self-fence depends on two invariants: a transaction arrives before the seal time
 //! of its block, and seal times are at least `BLOCK_TIME` apart, also across leaders.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
-    Error, Height, NodeIndex, Time, TransactionId, TransactionKind, WriteCredit,
+    DelegationNumber, Error, Height, LeaseId, NodeIndex, Time, TransactionId, TransactionKind,
+    WriteCredit,
 };
 
 use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
@@ -76,6 +77,8 @@ pub(crate) struct Leader {
     execution_timer: ExecutionTimer,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
+    /// Players' reports, which wait for the lease's next demand to name the executor's connection.
+    unreachable_reports: BTreeMap<LeaseId, BTreeSet<DelegationNumber>>,
 }
 
 impl Leader {
@@ -90,6 +93,7 @@ impl Leader {
             has_new_commits: false,
             execution_timer: ExecutionTimer::default(),
             waiters: BTreeMap::new(),
+            unreachable_reports: BTreeMap::new(),
         }
     }
 
@@ -139,6 +143,14 @@ impl Leader {
             Command::Upload { requester, .. } => outputs.push_back(confirm_upload(requester)),
             Command::Demand { connection, lease, demand } => {
                 self.builder.record_demand(now, lease, connection, demand);
+                if let Some(numbers) = self.unreachable_reports.remove(&lease) {
+                    let response = LedgerResponse::ReportedUnreachable(Vec::from_iter(numbers));
+                    outputs.push_back(Output::Respond { connection, response });
+                }
+            }
+            Command::ReportUnreachable { lease, number } => {
+                self.unreachable_reports.retain(|&lease, _| !state.has_lease_ended(lease));
+                self.unreachable_reports.entry(lease).or_default().insert(number);
             }
             Command::Detach { connection, lease } => self.builder.cancel_demand(lease, connection),
         }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use leasehold_consensus::{LogPosition, Term};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
-use leasehold_protocol::{Demand, Error, LeaseId, NodeIndex, PrincipalId, SignedTransaction};
+use leasehold_protocol::{
+    DelegationNumber, Demand, Error, LeaseId, NodeIndex, PrincipalId, SignedTransaction,
+};
 
 use crate::View;
 
@@ -54,6 +56,11 @@ pub enum Command {
         connection: ConnectionId,
         lease: LeaseId,
         demand: Demand,
+    },
+    /// A player cannot reach the executor of `lease`. It gets no response.
+    ReportUnreachable {
+        lease: LeaseId,
+        number: DelegationNumber,
     },
     /// The connection no longer follows the lease.
     Detach {

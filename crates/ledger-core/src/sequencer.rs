@@ -203,7 +203,10 @@ impl Sequencer {
             (None, Command::Upload { requester, .. }) => {
                 self.outputs.push_back(confirm_upload(requester))
             }
-            (None, Command::Demand { .. } | Command::Detach { .. }) => {}
+            (
+                None,
+                Command::Demand { .. } | Command::ReportUnreachable { .. } | Command::Detach { .. },
+            ) => {}
         }
     }
 

@@ -47,6 +47,7 @@ impl State {
             Query::Delegations { numbers, with_keys } => {
                 self.find_delegations(numbers, *with_keys)?
             }
+            &Query::UnreachableDelegation(number) => self.find_delegations(&[number], false)?,
             Query::DelegationByName { owner, name } => {
                 let origin = self.find_name(*owner, name).map(|entry| entry.origin);
                 let number = origin.map(|origin| self.find_latest_number(origin));

@@ -70,6 +70,9 @@ pub enum Query {
     Addition { delegation: DelegationNumber, addition: u32 },
     /// `Echo` with the same bytes, at most `ECHO_BYTES`. It tests a path with full-size packets.
     Echo(bytes::Bytes),
+    /// `Delegations` with one element, without its keys. With a valid token of one of its writers,
+    /// this also reports the delegation's executor as unreachable.
+    UnreachableDelegation(DelegationNumber),
 }
 
 impl Query {
@@ -83,6 +86,7 @@ impl Query {
                 | Self::Delegations { .. }
                 | Self::DelegationByName { .. }
                 | Self::ListDelegations { .. }
+                | Self::UnreachableDelegation(_)
         )
     }
 }

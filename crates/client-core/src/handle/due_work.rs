@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorRequest, Open};
 use leasehold_protocol::{
-    Assignment, Continuation, DelegationInfo, Query, UNREACHABLE_REPORT_INTERVAL,
+    Assignment, Continuation, DelegationInfo, PLAYER_REPORT_INTERVAL, Query,
+    UNREACHABLE_REPORT_INTERVAL,
 };
 
 use super::channel::Channel;
@@ -115,10 +116,14 @@ impl Handle {
             && self.options.revokes_automatically
             && !is_closing
             && now >= self.requests.report_at
-            && let Some(key) = self.credential.get_owner_key()
         {
-            self.requests.report_at = now + UNREACHABLE_REPORT_INTERVAL;
-            context.batches.queue_report(member, key, lease_id);
+            if let Some(key) = self.credential.get_owner_key() {
+                self.requests.report_at = now + UNREACHABLE_REPORT_INTERVAL;
+                context.batches.queue_report(member, key, lease_id);
+            } else {
+                self.requests.report_at = now + PLAYER_REPORT_INTERVAL;
+                context.batches.queue_player_report(assignment.number, self.credential.clone());
+            }
         }
         let is_suspect = condition.is_some_and(|condition| condition != Condition::Healthy);
         if is_suspect || reachability == Reachability::Ended || now >= self.requests.poll_at {

@@ -68,6 +68,9 @@ impl Engine {
                     self.feed.push_block(block);
                 }
             }
+            LedgerResponse::ReportedUnreachable(numbers) => {
+                numbers.into_iter().for_each(|number| self.unreachable.add_report(number));
+            }
             LedgerResponse::Received { id } => self.voters.handle_received(node, id, now),
             LedgerResponse::GrantParts { id, parts } => {
                 self.voters.loader.handle_parts(id, parts, now);

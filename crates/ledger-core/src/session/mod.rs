@@ -16,7 +16,9 @@ use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Answer, Body, Error, PrincipalId, Receipt, SignedTransaction, Time};
+use leasehold_protocol::{
+    Answer, Body, Error, PrincipalId, Query, Receipt, SignedTransaction, Time,
+};
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
 use streams::Streams;
@@ -143,6 +145,12 @@ impl Session {
                 return self.responses.push_back(LedgerResponse::Answer { id, height, answer });
             }
             LedgerRequest::Query { id, consistency, query } => {
+                if let Query::UnreachableDelegation(number) = query
+                    && let Ok(Some(token)) = self.tokens.verify_token(token.as_ref(), &view.state)
+                    && let Some(lease) = view.state.find_reported_lease(number, &token)
+                {
+                    self.commands.push_back(Command::ReportUnreachable { lease, number });
+                }
                 let add = |()| {
                     self.reads.add_read(now, view, id, consistency, (query, token), byte_count)
                 };

@@ -263,6 +263,7 @@ impl Node {
             LedgerResponse::Received { .. } => "received",
             LedgerResponse::GrantParts { .. } => "grant_parts",
             LedgerResponse::WriteCredit(_) => "credit",
+            LedgerResponse::ReportedUnreachable(_) => "reported_unreachable",
             LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
         };
         self.take_responses(connection).into_iter().map(get_kind).collect()

@@ -6,7 +6,8 @@ use leasehold_ledger_core::Validation;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
-    Answer, Body, Consistency, Delegate, Height, KeyList, ModelSlot, Query, WatchFilter,
+    Access, Answer, Body, Consistency, Delegate, DelegationNumber, Demand, Height, KeyList,
+    ModelSlot, Query, Scope, Token, WatchFilter,
 };
 
 use crate::fixture::*;
@@ -245,4 +246,42 @@ fn queues_a_module_or_a_model_only_through_its_validation() {
     node.sequencer.handle_command(node.now, results.remove(0).unwrap());
     node.run_block();
     assert_eq!(node.take_kinds(ALICE), ["receipt"]);
+}
+
+#[test]
+fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    node.submit_body(ALICE, create_delegate("m"));
+    node.run_block();
+    let (origin, chain_id) = (DelegationNumber(1), node.get_view().state.get_chain_id());
+    let scope = Scope {
+        rules: Vec::new(),
+        readable: None,
+        may_finish: false,
+        may_call: true,
+        max_bytes: 1,
+        transactions_per_s: 1,
+        bytes_per_s: 1,
+    };
+    let writer = |origin| Access::Writer { origin, slot: 1, scope: scope.clone() };
+    for (signer, access, valid_until_height, is_passed) in [
+        (ALICE, writer(origin), Height::MAX, true),
+        (ALICE, writer(origin), Height(1), false),
+        (ALICE, writer(DelegationNumber(2)), Height::MAX, false),
+        (ALICE, Access::Observer { origin }, Height::MAX, false),
+        (ALICE, Access::Owner { lease }, Height::MAX, false),
+        (BOB, writer(origin), Height::MAX, false),
+    ] {
+        let key = get_key(signer);
+        let token = Token { chain_id, signer: key.get_public_key(), valid_until_height, access };
+        node.send_request(BOB, LedgerRequest::Authenticate(token.sign(&key)));
+        let (consistency, query) =
+            (Consistency::MinHeight(Height(0)), Query::UnreachableDelegation(origin));
+        node.send_request(BOB, LedgerRequest::Query { id: 1, consistency, query });
+        assert_eq!(node.take_kinds(BOB), ["answer"]);
+        node.send_request(EXECUTOR, LedgerRequest::Demand(Demand::default()));
+        let report = LedgerResponse::ReportedUnreachable(vec![origin]);
+        assert_eq!(node.take_responses(EXECUTOR).contains(&report), is_passed, "{token:?}");
+    }
 }

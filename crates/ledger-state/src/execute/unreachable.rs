@@ -1,11 +1,25 @@
-//! An owner's report of an unreachable executor, and the executor's revoke that may follow it.
+//! A client's report of an unreachable executor, and the executor's revoke that may follow it.
 
 use leasehold_protocol::{
-    Assignment, BlockVersion, DelegationNumber, Effect, Error, LeaseEvent, LeaseId, PrincipalId,
-    UnreachableReport, UnreachableRevoke,
+    Access, Assignment, BlockVersion, DelegationNumber, Effect, Error, LeaseEvent, LeaseId,
+    PrincipalId, Token, UnreachableReport, UnreachableRevoke,
 };
 
 use super::PendingBlock;
+use crate::{State, Viewer};
+
+impl State {
+    /// Returns the lease of the delegation, if that is active and unrevoked, and `token` is a valid
+    /// one of its writers. The caller has verified the signature.
+    pub fn find_reported_lease(&self, number: DelegationNumber, token: &Token) -> Option<LeaseId> {
+        let row = self.find_delegation(number)?;
+        let is_writer = matches!(token.access, Access::Writer { .. })
+            && matches!(self.find_viewer(Some(token)),
+                Viewer::Holder { origin, .. } if origin == row.assignment.origin);
+        (is_writer && row.is_active() && row.revoke_height.is_none())
+            .then_some(row.assignment.lease)
+    }
+}
 
 impl PendingBlock {
     pub(super) fn apply_unreachable_report(

@@ -164,4 +164,6 @@ pub enum LedgerResponse {
         id: RequestId,
         parts: Vec<Option<Bytes>>,
     },
+    /// For an executor: the delegations that their players have reported as unreachable.
+    ReportedUnreachable(Vec<crate::DelegationNumber>),
 }
