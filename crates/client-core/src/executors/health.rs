@@ -21,8 +21,8 @@ const LATENESS: Duration = Duration::from_millis(150);
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A tick that finds a longer wait discounts no pause, because the next tick may be as far away.
 const MAX_DISCOUNTED_WAIT: Duration = Duration::from_secs(10);
-/// A path that drops only large packets passes each new connection's open and its first ping. So an
-/// unanswered transaction counts as served only after this many heartbeats have reported new bytes.
+/// A path that drops only large packets passes each new connection's open and its first ping. So after a
+/// stall, an unanswered transaction counts as served only once this many heartbeats report new bytes.
 const MIN_PROGRESS_COUNT: u8 = 3;
 
 /// Updated on each tick.
@@ -97,7 +97,7 @@ impl Health {
             answer: None,
             idle_since: None,
             has_confirmation: false,
-            progress_count: 0,
+            progress_count: MIN_PROGRESS_COUNT,
             heartbeat: None,
         }
     }
@@ -126,6 +126,11 @@ impl Health {
     #[inline]
     pub fn observe_confirmation(&mut self) {
         (self.confirmation, self.has_confirmation) = (None, true);
+    }
+
+    /// The connection replaces one that stalled or failed, and may share its fault.
+    pub fn require_progress(&mut self) {
+        self.progress_count = 0;
     }
 
     /// Input has ended inside a large frame, behind which the confirmations wait.

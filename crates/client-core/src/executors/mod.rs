@@ -8,6 +8,7 @@ mod link;
 mod standbys;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dialer::{Dialer, ProbeStep};
 pub(crate) use health::Condition;
@@ -25,6 +26,8 @@ use crate::network::{ConnectionId, Network, Peer};
 use crate::{HandleId, SortedMap};
 
 const MAX_AVOIDED_LEASES: usize = 64;
+/// A connection that is first used within this time of a stall or a failure is its replacement.
+const REPLACEMENT_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub(crate) struct ChannelAddress {
@@ -36,6 +39,7 @@ struct Executor {
     lease: Lease,
     dialer: Dialer,
     standbys: Standbys,
+    replaces_until: Time,
     /// An entry may name a connection that has closed.
     shared_links: Vec<Option<ConnectionId>>,
 }
@@ -86,6 +90,7 @@ impl Executors {
                 lease: Lease::new(now),
                 dialer: Dialer::default(),
                 standbys: Standbys::default(),
+                replaces_until: Time::ZERO,
                 shared_links: vec![None; self.shared_link_count],
             })
         })
@@ -215,7 +220,11 @@ impl Executors {
             let is_allowed = executor.dialer.start_attempt(environment);
             is_allowed.then(|| open_link(environment, &mut self.links, lease, address))
         })?;
-        self.links[connection].withholds_ping = executor.lease.is_unreachable();
+        let link = &mut self.links[connection];
+        link.withholds_ping = executor.lease.is_unreachable();
+        if existing.is_none() && environment.now < executor.replaces_until {
+            link.health.require_progress();
+        }
         match shared_index {
             Some(index) => executor.shared_links[index] = Some(connection),
             None => self.links[connection].is_dedicated = true,
@@ -259,6 +268,7 @@ impl Executors {
             && let Some(executor) = self.executors.get_mut(&link.lease)
         {
             executor.dialer.observe_failure(now - link.start_time, reason);
+            executor.replaces_until = now + REPLACEMENT_TIME;
         }
     }
 
@@ -302,8 +312,11 @@ impl Executors {
             }
         }
         self.executors.retain(|&id, executor| {
-            let Executor { lease, dialer, .. } = &mut **executor;
+            let Executor { lease, dialer, replaces_until, .. } = &mut **executor;
             let stalled = stalled.remove(&id).unwrap_or_default();
+            if !stalled.is_empty() {
+                *replaces_until = now + REPLACEMENT_TIME;
+            }
             match (dialer.choose_step(now, !stalled.is_empty()), lease.get_address()) {
                 (ProbeStep::Start, Some(address)) => {
                     let probe = open_link(environment, &mut self.links, id, address);
