@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value, encode_value};
-use leasehold_protocol::{DelegationNumber, Demand, Error, LeaseId, NodeIndex, SignedTransaction, TransactionId};
+use leasehold_protocol::{
+    DelegationNumber, Demand, Error, LeaseId, NodeIndex, SignedTransaction, TransactionId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::leader::{confirm_upload, refuse_request, report_undecided};

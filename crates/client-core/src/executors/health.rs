@@ -85,6 +85,8 @@ pub(super) struct Health {
     has_confirmation: bool,
     /// Counts up to `MIN_PROGRESS_COUNT`, which an answer to a transaction or a read reaches at once.
     progress_count: u8,
+    /// A download counts as progress again from this time on.
+    download_at: Time,
     /// The last heartbeat's state and `received_bytes`.
     heartbeat: Option<(LeaseState, u64)>,
 }
@@ -98,6 +100,7 @@ impl Health {
             idle_since: None,
             has_confirmation: false,
             progress_count: MIN_PROGRESS_COUNT,
+            download_at: Time::ZERO,
             heartbeat: None,
         }
     }
@@ -134,8 +137,12 @@ impl Health {
     }
 
     /// Input has ended inside a large frame, behind which the confirmations wait.
-    pub fn observe_download(&mut self) {
-        self.progress_count = MIN_PROGRESS_COUNT;
+    pub fn observe_download(&mut self, now: Time) {
+        // One snapshot that arrives in two pieces shows nothing about the other direction.
+        if now >= self.download_at {
+            self.download_at = now + HEARTBEAT_INTERVAL;
+            self.progress_count = MIN_PROGRESS_COUNT.min(self.progress_count + 1);
+        }
         self.observe_confirmation();
     }
 

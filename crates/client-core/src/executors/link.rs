@@ -101,7 +101,7 @@ impl Link {
     /// confirmations wait.
     pub fn observe_input(&mut self, environment: &mut Environment, is_large_frame: bool) {
         if is_large_frame {
-            self.health.observe_download();
+            self.health.observe_download(environment.now);
         }
         if self.bound_count > 0 && self.health.is_ping_due(environment.now) {
             self.send_ping(&mut environment.network);

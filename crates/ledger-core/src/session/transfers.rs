@@ -45,7 +45,7 @@ impl Transfers {
 
     /// Returns the length of the parts that have arrived.
     pub fn count_commit_bytes(&self, id: RequestId) -> usize {
-        self.commit.as_ref().filter(|commit| commit.0 == id).map_or(0, |commit| commit.1.len())
+        self.commits.get(&id).map_or(0, Vec::len)
     }
 
     /// Returns the whole encoding of the commit that ends with `last_part`.
