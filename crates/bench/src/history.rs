@@ -10,7 +10,7 @@ use leasehold_checker::{Checker, Contents, Event, Nanos, RecordId, Violations};
 use serde::{Deserialize, Serialize};
 
 /// Version 2 adds transfers and traces to the header, so version 1 reads as a case of it.
-pub const HISTORY_VERSION: u32 = 2;
+pub const HISTORY_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct HistoryHeader {

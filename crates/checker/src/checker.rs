@@ -17,6 +17,7 @@ use crate::check::Check;
 use crate::heights::HeightLog;
 use crate::holdings::{Holdings, Position, Source};
 use crate::lineage::{End, Lineage};
+use crate::program::{MAX_STATE_COUNT, States, deduplicate};
 use crate::transactions::{Notice, TickObserver};
 use crate::violation::CheckFailure;
 use crate::{
@@ -74,8 +75,8 @@ pub struct Checker {
     pub undetermined_count: u64,
     /// Overdue results that a later event explained. Any makes the run invalid.
     pub late_explanation_count: u64,
-    /// Overdue results that were undetermined or beyond the limit, and mismatches on the records of
-    /// an undecided delegation. Any makes the run invalid.
+    /// Overdue results that were undetermined or beyond the limit, mismatches on the records of
+    /// an undecided delegation, and results of a program with too many possible states. Any makes the run invalid.
     pub unjudged_count: u64,
 }
 
@@ -111,10 +112,11 @@ impl Checker {
             Event::Resumed { lineage, delegation, height } => {
                 self.handle_successor(at, lineage, delegation, height);
             }
-            Event::Ended { lineage, delegation, height, sequence } => {
+            Event::Ended { lineage, delegation, height, sequence, reserved_block_count } => {
                 self.heights.observe_height(height, at);
                 let observed_at = self.heights.get_observation_time(height).unwrap_or(at);
-                let end = End { height, sequence, observed_at };
+                let reserved_until = height.saturating_add(reserved_block_count);
+                let end = End { height, sequence, reserved_until, observed_at };
                 self.update_lineage(at, lineage, |l, _| l.end_delegation(delegation, end, at));
             }
             Event::Closed { lineage } => self.close_lineage(at, lineage),
@@ -178,7 +180,9 @@ impl Checker {
         for (at, check) in std::mem::take(&mut self.overdue_checks) {
             match self.compare_with_model(at, &check) {
                 Ok(()) => self.late_explanation_count += 1,
-                Err((_, CheckFailure::Undetermined)) => self.unjudged_count += 1,
+                Err((_, CheckFailure::Undetermined | CheckFailure::Unjudged)) => {
+                    self.unjudged_count += 1
+                }
                 Err((_, CheckFailure::Definite(kind, problem))) => {
                     self.report_violation(at, &check, kind, &problem)
                 }
@@ -233,11 +237,11 @@ impl Checker {
         self.heights.observe_height(grant.height, at);
         let source = self.contents.create_tick_source(grant.group, grant.match_id, &grant.records);
         let position = Position::at_delegation_start(grant.height);
-        let state = match grant.sequence {
-            0 => Some(grant.values.clone()),
-            _ => self.compute_values(&grant.records, position),
+        let states = match grant.sequence {
+            0 => [grant.values.clone()].into(),
+            _ => self.compute_values(&grant.records, position).unwrap_or_default(),
         };
-        self.lineages.insert(grant.lineage, Lineage::new(&grant, source, state));
+        self.lineages.insert(grant.lineage, Lineage::new(&grant, source, states));
         for (record_index, &record) in (0..).zip(&grant.records) {
             let source = Source::Lineage { lineage: grant.lineage, record_index };
             self.insert_holding(record, position, source, at);
@@ -302,6 +306,7 @@ impl Checker {
             (CheckFailure::Definite(kind, problem), _) => {
                 self.report_violation(at, &check, kind, &problem)
             }
+            (CheckFailure::Unjudged, _) => self.unjudged_count += 1,
             (_, Attempt::Early) => self.deferred_checks.push_back((at, check)),
             (CheckFailure::Undetermined, _) => self.undetermined_count += 1,
             (CheckFailure::Mismatch(_), Attempt::AtTimeout) => self.keep_overdue_check(at, check),
@@ -380,28 +385,39 @@ impl Checker {
         self.check_values(position, 0, &grant.records, &grant.values, &locks).map(drop)
     }
 
-    /// Returns the model's values of free records, or `None` if one of them is not determined.
-    fn compute_values(&mut self, records: &[RecordId], position: Position) -> Option<Values> {
-        let compute_value = |&record| {
-            let Some(&Source::Lineage { lineage, record_index }) =
+    /// Returns the possible values of free records, or `None` if one of them is not determined.
+    fn compute_values(&mut self, records: &[RecordId], position: Position) -> Option<States> {
+        let mut members: FxHashMap<LineageId, Vec<(usize, u16)>> = FxHashMap::default();
+        let mut free_values = vec![None; records.len()];
+        for (index, &record) in records.iter().enumerate() {
+            if let Some(&Source::Lineage { lineage, record_index }) =
                 self.holdings.find_source_before(record, position)
-            else {
-                let value = self.holdings.compute_free_value(
-                    &self.contents,
-                    record,
-                    position,
-                    &mut self.value,
-                );
-                return Some(value.map(<[u8]>::to_vec));
-            };
-            let (lineage, mut uncached) = (self.lineages.get_mut(&lineage)?, Values::default());
-            let state = lineage
-                .compute_state(lineage.get_end()?.sequence, &mut self.tick, &mut uncached)
-                .ok()?;
-            Some(state.get(record_index.into()).map(<[u8]>::to_vec))
-        };
-        let values: Vec<_> = records.iter().map(compute_value).collect::<Option<_>>()?;
-        Some(Values::new(values.iter().map(Option::as_deref)))
+            {
+                members.entry(lineage).or_default().push((index, record_index));
+                continue;
+            }
+            let value =
+                self.holdings.compute_free_value(&self.contents, record, position, &mut self.value);
+            free_values[index] = value.map(<[u8]>::to_vec);
+        }
+        let mut candidates = vec![free_values];
+        for (id, members) in members {
+            let (lineage, mut uncached) = (self.lineages.get_mut(&id)?, States::new());
+            let sequence = lineage.get_end()?.sequence;
+            let states = lineage.compute_states(sequence, &mut self.tick, &mut uncached).ok()?;
+            if candidates.len() * states.len() > MAX_STATE_COUNT {
+                return None;
+            }
+            let pairs = candidates.iter().flat_map(|it| states.iter().map(move |s| (it, s)));
+            candidates = deduplicate(pairs.map(|(values, state)| {
+                let mut values = values.clone();
+                for &(index, record_index) in &members {
+                    values[index] = state.get(record_index.into()).map(<[u8]>::to_vec);
+                }
+                values
+            }));
+        }
+        Some(candidates.iter().map(|it| Values::new(it.iter().map(Option::as_deref))).collect())
     }
 
     fn check_snapshot(
@@ -411,10 +427,10 @@ impl Checker {
         values: &Values,
     ) -> Result<(), CheckFailure> {
         let lineage = self.lineages.get_mut(&id).ok_or(CheckFailure::Undetermined)?;
-        if lineage.compute_state(sequence, &mut self.tick, &mut Values::default())? == values {
-            return Ok(());
-        }
-        Err(CheckFailure::Mismatch("the values differ from the model".to_owned()))
+        lineage.check_state(sequence, &mut self.tick, |state| {
+            let problem = || CheckFailure::Mismatch("the values differ from the model".to_owned());
+            (state == values).then_some(()).ok_or_else(problem)
+        })
     }
 
     fn check_read(&mut self, at: Nanos, read: &Read) -> Result<(), CheckFailure> {
@@ -490,20 +506,21 @@ impl Checker {
             let lineage = self.lineages.get_mut(&id).ok_or(CheckFailure::Undetermined)?;
             let sequence = lineage.resolve_lock(position.height, lock)?;
             lineage.check_freshness(sequence, started_at)?;
-            let mut uncached = Values::default();
-            let state = lineage.compute_state(sequence, &mut self.tick, &mut uncached)?;
-            for &(_, index, record_index) in group {
-                let (actual, expected) = (values.get(index), state.get(record_index.into()));
-                if actual != expected {
+            lineage.check_state(sequence, &mut self.tick, |state| {
+                group.iter().try_for_each(|&(_, index, record_index)| {
+                    let (actual, expected) = (values.get(index), state.get(record_index.into()));
+                    if actual == expected {
+                        return Ok(());
+                    }
                     check_undecided(
                         &self.contents,
                         &self.holdings,
                         records[index],
                         actual,
                         expected,
-                    )?;
-                }
-            }
+                    )
+                })
+            })?;
             sequences.push((id, sequence));
         }
         Ok(sequences)
@@ -535,8 +552,9 @@ impl Checker {
     fn forget_lineage(&mut self, id: LineageId) -> Option<()> {
         let lineage = self.lineages.get_mut(&id).filter(|l| !is_pinned(&self.pinned_records, l))?;
         let (sequence, records) = (lineage.get_end()?.sequence, lineage.records.clone());
-        let mut uncached = Values::default();
-        let state = lineage.compute_state(sequence, &mut self.tick, &mut uncached).ok()?;
+        let mut uncached = States::new();
+        let states = lineage.compute_states(sequence, &mut self.tick, &mut uncached).ok()?;
+        let [state] = &states[..] else { return None };
         for (record_index, record) in (0..).zip(records) {
             let source = Source::Lineage { lineage: id, record_index };
             let value = state.get(record_index.into());

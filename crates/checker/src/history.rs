@@ -31,6 +31,9 @@ pub enum Event {
         delegation: u64,
         height: u64,
         sequence: u64,
+        /// The records may stay locked for at most this many blocks, to await a reassignment.
+        #[serde(default)]
+        reserved_block_count: u64,
     },
     /// No successor follows, and the client has reported every outcome.
     Closed {
@@ -137,7 +140,7 @@ pub struct Read {
 }
 
 /// A list of values, each of which may be absent. Serialized as hexadecimal strings.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Values {
     bytes: Vec<u8>,
     /// Each value's end in `bytes`, and whether it is present.

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use crate::program::States;
 use crate::transactions::{Notice, TickObserver, TransactionLog};
 use crate::violation::CheckFailure;
 use crate::{Grant, Lock, Nanos, RecordId, Tick, TickSource, Transactions, Values, ViolationKind};
@@ -10,6 +11,8 @@ use crate::{Grant, Lock, Nanos, RecordId, Tick, TickSource, Transactions, Values
 pub(crate) struct End {
     pub height: u64,
     pub sequence: u64,
+    /// Below this height, the records may keep their lock while they await a reassignment.
+    pub reserved_until: u64,
     /// The client had seen this height by then, so the delegation had ended.
     pub observed_at: Nanos,
 }
@@ -48,7 +51,7 @@ struct Checkpoint {
     sequence: u64,
     observed_at: Nanos,
     /// Computed on demand. If the first checkpoint has none, no state is determined.
-    state: Option<Values>,
+    states: States,
 }
 
 pub(crate) struct Lineage {
@@ -61,13 +64,13 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    /// `state` is that at sequence 0, or `None` if the history does not determine it.
-    pub fn new(grant: &Grant, source: TickSource, state: Option<Values>) -> Self {
+    /// `states` are those at sequence 0, and are empty if the history does not determine them.
+    pub fn new(grant: &Grant, source: TickSource, states: States) -> Self {
         Self {
             log: TransactionLog::new(source),
             records: grant.records.as_slice().into(),
             spans: [Span::new(grant.delegation, grant.height)].into(),
-            checkpoints: vec![Checkpoint { sequence: 0, observed_at: 0, state }],
+            checkpoints: vec![Checkpoint { sequence: 0, observed_at: 0, states }],
             is_closed: false,
         }
     }
@@ -143,7 +146,7 @@ impl Lineage {
         }
         if matches!(notice, Notice::RolledBack { .. } | Notice::Rejected) {
             // A state that was computed before this notice may hold the dropped transactions.
-            self.checkpoints.iter_mut().skip(1).for_each(|checkpoint| checkpoint.state = None);
+            self.checkpoints.iter_mut().skip(1).for_each(|checkpoint| checkpoint.states.clear());
         }
         let Transactions { writer, numbers, .. } = transactions;
         self.log.handle_notice((*writer).into(), numbers.clone(), notice, at, observer).map_err(
@@ -180,7 +183,7 @@ impl Lineage {
             Err(0) => {}
             Err(index) => self
                 .checkpoints
-                .insert(index, Checkpoint { sequence, observed_at: at, state: None }),
+                .insert(index, Checkpoint { sequence, observed_at: at, states: States::new() }),
         }
     }
 
@@ -197,6 +200,11 @@ impl Lineage {
             previous_end.map_or(0, |end| end.sequence)..=span.end.map_or(u64::MAX, |e| e.sequence);
         match (span.end.filter(|end| end.height <= height), lock) {
             (Some(end), None) => Ok(end.sequence),
+            (Some(end), Some(lock))
+                if height < end.reserved_until && lock == (span.number, end.sequence) =>
+            {
+                Ok(end.sequence)
+            }
             (None, Some((number, sequence)))
                 if number == span.number && sequences.contains(&sequence) =>
             {
@@ -222,35 +230,51 @@ impl Lineage {
         })
     }
 
-    /// Returns the values after `sequence` transactions. They are cached if that sequence is an
-    /// observed checkpoint, and are put into `uncached` otherwise.
-    pub fn compute_state<'a>(
+    /// Returns the possible values after `sequence` transactions. They are cached if that sequence
+    /// is an observed checkpoint that can be the base of later ones, and are put into `uncached`
+    /// otherwise.
+    pub fn compute_states<'a>(
         &'a mut self,
         sequence: u64,
         tick: &mut Tick,
-        uncached: &'a mut Values,
-    ) -> Result<&'a Values, CheckFailure> {
-        self.checkpoints[0].state.as_ref().ok_or(CheckFailure::Undetermined)?;
-        let is_base = |c: &Checkpoint| c.sequence <= sequence && c.state.is_some();
+        uncached: &'a mut States,
+    ) -> Result<&'a mut States, CheckFailure> {
+        if self.checkpoints[0].states.is_empty() {
+            return Err(CheckFailure::Unjudged);
+        }
+        let is_base = |c: &Checkpoint| c.sequence <= sequence && !c.states.is_empty();
         let Some(base_index) = self.checkpoints.iter().rposition(is_base) else {
             let oldest = self.checkpoints[0].sequence;
             return Err(CheckFailure::Mismatch(format!("sequence {sequence} precedes {oldest}")));
         };
         let base = &self.checkpoints[base_index];
         if base.sequence == sequence {
-            return self.checkpoints[base_index].state.as_ref().ok_or(CheckFailure::Undetermined);
+            return Ok(&mut self.checkpoints[base_index].states);
         }
-        let mut state = base.state.clone().unwrap_or_default();
-        if !self.log.apply_range(base.sequence, sequence, &mut state, tick) {
-            return Err(self.log.explain_missing_sequence(sequence));
+        let mut states = base.states.clone();
+        let is_base = self.log.apply_range(base.sequence, sequence, &mut states, tick)?;
+        let target = match self.find_checkpoint(sequence) {
+            Ok(index) if is_base => &mut self.checkpoints[index].states,
+            _ => uncached,
+        };
+        *target = states;
+        Ok(target)
+    }
+
+    /// Passes if `compare` accepts a possible state at `sequence`, and rules out the others.
+    pub fn check_state(
+        &mut self,
+        sequence: u64,
+        tick: &mut Tick,
+        compare: impl Fn(&Values) -> Result<(), CheckFailure>,
+    ) -> Result<(), CheckFailure> {
+        let mut uncached = States::new();
+        let states = self.compute_states(sequence, tick, &mut uncached)?;
+        if states.len() == 1 || states.iter().all(|state| compare(state).is_err()) {
+            return compare(&states[0]);
         }
-        match self.find_checkpoint(sequence) {
-            Ok(index) => Ok(self.checkpoints[index].state.insert(state)),
-            Err(_) => {
-                *uncached = state;
-                Ok(uncached)
-            }
-        }
+        states.retain(|state| compare(state).is_ok());
+        Ok(())
     }
 
     /// Forgets the checkpoints that no read which began at or after `watermark` may return.
@@ -260,7 +284,9 @@ impl Lineage {
             return;
         };
         let sequence = self.checkpoints[index].sequence;
-        if self.compute_state(sequence, tick, &mut Values::default()).is_ok() {
+        if self.compute_states(sequence, tick, &mut States::new()).is_ok()
+            && !self.checkpoints[index].states.is_empty()
+        {
             self.checkpoints.drain(..index);
             self.log.prune_through(sequence);
         }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use leasehold_skirmish::rules;
+
 use crate::ViolationKind::*;
 use crate::*;
 
@@ -94,12 +96,18 @@ impl Fixture {
             ClientShape::MatchServer => vec![(0, updates.clone())],
             ClientShape::SingleUpdate => updates.iter().map(|&update| (0, vec![update])).collect(),
             ClientShape::PerPlayer => (0..PLAYER_COUNT).rev().map(|p| (p, select(p))).collect(),
+            ClientShape::Program => vec![(0, updates.clone())],
             client => panic!("this fixture does not run {client:?}"),
         };
         let (mut acks, mut transaction_counts) = (Vec::new(), [0; PLAYER_COUNT]);
         for (writer, updates) in transactions {
             let mut state = self.states[self.states.len() - 1].clone();
             for Update { record_index, change, bytes } in updates {
+                if matches!(change, Change::Call) {
+                    let values = state.iter_mut().map(|value| &mut value[..]);
+                    rules::apply_input(values, 0, bytes).unwrap();
+                    continue;
+                }
                 let Change::Patch { offset } = change else { panic!("{change:?}") };
                 state[usize::from(record_index)][offset as usize..][..bytes.len()]
                     .copy_from_slice(bytes);
@@ -124,6 +132,15 @@ impl Fixture {
         acks
     }
 
+    /// Applies ticks of a program's timer, which the client does not see.
+    fn apply_timer_ticks(&mut self, count: usize) {
+        for _ in 0..count {
+            let mut state = self.states[self.states.len() - 1].clone();
+            rules::apply_tick(state.iter_mut().map(|value| &mut value[..]));
+            self.states.push(state);
+        }
+    }
+
     fn play_ticks(&mut self, count: usize) {
         for _ in 0..count {
             self.apply_tick().into_iter().for_each(|ack| self.send_event(ack));
@@ -137,9 +154,19 @@ impl Fixture {
     }
 
     fn end_delegation(&mut self, sequence: u64) {
+        self.end_with_reservation(sequence, 0);
+    }
+
+    fn end_with_reservation(&mut self, sequence: u64, reserved_block_count: u64) {
         self.height += 1;
         let Self { delegation, height, .. } = *self;
-        self.send_event(Event::Ended { lineage: LINEAGE, delegation, height, sequence });
+        self.send_event(Event::Ended {
+            lineage: LINEAGE,
+            delegation,
+            height,
+            sequence,
+            reserved_block_count,
+        });
     }
 
     fn roll_back(&mut self, numbers: Range<u64>, sequence: u64) {
@@ -579,4 +606,86 @@ fn orders_a_write_and_a_successor_by_height_and_not_by_arrival() {
     for write_height in [9, 10, 11, 19] {
         write_before_a_late_successor(write_height).expect_violations(&[SecondWriter]);
     }
+}
+
+#[test]
+fn accepts_the_lock_of_a_reserved_record_only_at_its_end_sequence_and_in_time() {
+    for (block_count, age, lock, expected) in [
+        (10, 0, Some((1, 3)), &[][..]),
+        (10, 9, Some((1, 3)), &[]),
+        (10, 9, None, &[]),
+        (10, 10, Some((1, 3)), &[WrongRead]),
+        (10, 0, Some((1, 2)), &[WrongRead]),
+        (10, 0, Some((2, 3)), &[WrongRead]),
+        (0, 0, Some((1, 3)), &[WrongRead]),
+    ] {
+        let mut fixture = create_committed_match();
+        fixture.end_with_reservation(3, block_count);
+        (fixture.height, fixture.now) = (fixture.height + age, fixture.now + age * STEP);
+        fixture.send_read(Read { locks: vec![lock; 10], ..fixture.create_read(3, true) });
+        fixture.expect_violations(expected);
+    }
+}
+
+/// Returns a program's match and its committed sequence. The acks of `lost_count` inputs were lost.
+fn create_program_with_lost_acks(lost_count: u64) -> (Fixture, u64) {
+    let mut fixture = Fixture::new(ClientShape::Program);
+    fixture.play_ticks(1);
+    for _ in 0..lost_count {
+        fixture.apply_timer_ticks(2);
+        drop(fixture.apply_tick());
+    }
+    fixture.apply_timer_ticks(2);
+    fixture.play_ticks(1);
+    fixture.apply_timer_ticks(3);
+    let sequence = fixture.states.len() as u64 - 1;
+    fixture.commit(0, lost_count + 2, sequence);
+    (fixture, sequence)
+}
+
+#[test]
+fn checks_a_program_after_lost_acks() {
+    for is_corrupt in [false, true] {
+        let (mut fixture, sequence) = create_program_with_lost_acks(2);
+        fixture.advance_watermark();
+        fixture.play_ticks(1);
+        fixture.apply_timer_ticks(1);
+        fixture.commit(0, 5, sequence + 2);
+        fixture.states[sequence as usize + 2][4][0] ^= u8::from(is_corrupt);
+        fixture.read(sequence + 2, true);
+        let checker = fixture.expect_violations(if is_corrupt { &[WrongRead] } else { &[] });
+        assert_eq!(checker.verified_read_count, u64::from(!is_corrupt));
+    }
+}
+
+#[test]
+fn accepts_a_read_between_two_inputs_whose_acks_were_lost() {
+    let mut fixture = Fixture::new(ClientShape::Program);
+    for _ in 0..2 {
+        fixture.apply_timer_ticks(2);
+        drop(fixture.apply_tick());
+    }
+    fixture.read(4, true);
+    fixture.commit(0, 2, 6);
+    fixture.advance_watermark();
+    fixture.read(6, true);
+    assert_eq!(fixture.expect_violations(&[]).verified_read_count, 2);
+}
+
+#[test]
+fn detects_a_committed_input_without_an_ack_that_was_never_applied() {
+    let mut fixture = Fixture::new(ClientShape::Program);
+    drop(fixture.apply_tick());
+    fixture.states.pop();
+    fixture.apply_timer_ticks(4);
+    fixture.commit(0, 1, 4);
+    fixture.read(4, true);
+    fixture.expect_violations(&[WrongRead]);
+}
+
+#[test]
+fn counts_a_program_with_too_many_possible_orders_as_unjudged() {
+    let (mut fixture, sequence) = create_program_with_lost_acks(20);
+    fixture.read(sequence, true);
+    assert_eq!(fixture.expect_violations(&[]).unjudged_count, 1);
 }

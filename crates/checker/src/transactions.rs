@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::program::{Input, run_program};
+use crate::program::{Input, States, run_program};
 use crate::violation::CheckFailure;
 use crate::{ClientShape, Nanos, ObservationKind, Tick, TickOutcome, TickSource, Values};
 
@@ -35,6 +35,8 @@ struct Run {
     count: u16,
     status: Status,
     was_acknowledged: bool,
+    /// It committed without an ack, so `first_sequence` is only an upper bound.
+    is_ack_lost: bool,
 }
 
 impl Run {
@@ -201,6 +203,7 @@ impl TransactionLog {
                 count,
                 status: Status::Submitted,
                 was_acknowledged: false,
+                is_ack_lost: false,
             });
             writer.next_number += u64::from(count);
             total += count;
@@ -321,15 +324,30 @@ impl TransactionLog {
         }
     }
 
-    /// Applies the transactions in `(base, target]` to `state`. Returns false if the history does
-    /// not name exactly that many. Writers update disjoint records, so their order is irrelevant.
-    pub fn apply_range(&self, base: u64, target: u64, state: &mut Values, tick: &mut Tick) -> bool {
-        if self.has_program() {
-            let inputs = self.list_inputs(base, target);
-            return inputs.is_some_and(|inputs| {
-                run_program(&self.source, inputs, (base, target), state, tick)
-            });
+    /// Applies the transactions in `(base, target]` to `states`. Returns whether the history says
+    /// which ones those are, so that later states can be computed from the result.
+    pub fn apply_range(
+        &self,
+        base: u64,
+        target: u64,
+        states: &mut States,
+        tick: &mut Tick,
+    ) -> Result<bool, CheckFailure> {
+        if !self.has_program() {
+            let is_complete = self.apply_updates(base, target, &mut states[0], tick);
+            return is_complete
+                .then_some(true)
+                .ok_or_else(|| self.explain_missing_sequence(target));
         }
+        let inputs =
+            self.list_inputs(base, target).ok_or_else(|| self.explain_missing_sequence(target))?;
+        let is_base = inputs.iter().all(|input| *input.sequences.end() <= target);
+        run_program(&self.source, inputs, (base, target), states, tick).map(|()| is_base)
+    }
+
+    /// Returns false if the history does not name exactly `target - base` transactions. Writers
+    /// update disjoint records, so their order is irrelevant.
+    fn apply_updates(&self, base: u64, target: u64, state: &mut Values, tick: &mut Tick) -> bool {
         let (mut applied_count, mut editor) = (0, self.source.edit_state(state));
         for (player, writer) in self.writers.iter().enumerate() {
             for run in &writer.runs {
@@ -354,28 +372,40 @@ impl TransactionLog {
         applied_count == target - base
     }
 
-    /// Returns `None` while a transaction whose sequence is not known may be in `(base, target]`.
+    /// Returns the inputs that may be in `(base, target]`, or `None` while one of them has neither
+    /// an ack nor an outcome.
     fn list_inputs(&self, base: u64, target: u64) -> Option<Vec<Input>> {
         let mut inputs = Vec::new();
         for (slot, writer) in (0..).zip(&self.writers) {
+            let (first_index, mut previous_sequence) = (inputs.len(), 0);
             for run in writer.runs.iter().filter(|run| run.status != Status::Dropped) {
                 let &TickState { number, preceding_sequence, .. } = self.get_tick(run);
-                match run.first_sequence.map(NonZeroU64::get) {
+                let sequences = match run.first_sequence.map(NonZeroU64::get) {
                     None if preceding_sequence < target => return None,
-                    Some(sequence) if sequence > base && sequence <= target => {
-                        inputs.push(Input { sequence, slot, number });
+                    None => continue,
+                    Some(last) if run.is_ack_lost => {
+                        preceding_sequence.max(previous_sequence) + 1..=last
                     }
-                    _ => {}
-                }
+                    Some(sequence) => sequence..=sequence,
+                };
+                previous_sequence = *sequences.start();
+                inputs.push(Input { sequences, slot, number });
+            }
+            // A writer's inputs are applied in order, which lowers the bound of a lost ack.
+            let mut limit = u64::MAX;
+            for Input { sequences, .. } in inputs[first_index..].iter_mut().rev() {
+                let (first, last) = (*sequences.start(), *sequences.end());
+                *sequences = first..=if first == last { last } else { last.min(limit) };
+                limit = sequences.end().saturating_sub(1);
             }
         }
-        // A program's state depends on the order of its inputs, which a lost ack leaves open.
-        (!self.has_lost_acks).then_some(inputs)
+        inputs.retain(|input| *input.sequences.end() > base && *input.sequences.start() <= target);
+        Some(inputs)
     }
 
-    /// Says why `apply_range` failed for the target `sequence`.
-    pub fn explain_missing_sequence(&self, sequence: u64) -> CheckFailure {
-        if self.has_lost_acks && (sequence <= self.live_count || self.has_program()) {
+    /// Says why the history does not name the transactions up to `sequence`.
+    fn explain_missing_sequence(&self, sequence: u64) -> CheckFailure {
+        if self.has_lost_acks && sequence <= self.live_count && !self.has_program() {
             return CheckFailure::Undetermined;
         }
         CheckFailure::Mismatch(format!("the client knows no {sequence} applied transactions"))
@@ -445,6 +475,7 @@ fn update_run(
             if sequences.is_none() {
                 // The ack was lost. This is the first checkpoint known to hold the transaction.
                 run.set_first_sequence(sequence);
+                run.is_ack_lost = true;
             }
             sequences.as_ref().is_none_or(|range| range.end <= sequence + 1)
         }

@@ -9,6 +9,7 @@ use leasehold_checker::{ClientShape, Event, Grant, LineageId, RecordId, Transact
 use leasehold_client::{
     self as client, Client, Delegation, Error, HandleBuilder, KeySet, Rule, State, TokenOptions,
 };
+use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement, ProgramHash};
 
 use super::Generator;
@@ -524,9 +525,19 @@ impl Generator<'_> {
         if let Some(session) = self.get_session_mut(id) {
             (session.is_active, session.kept_sequence) = (false, Some(sequence.0));
         }
+        // `info.is_reserved` would miss a reservation that lapsed before this notice.
+        let scenario = &self.run.plan.scenario;
+        let reassigns = (self.matches.get(&id))
+            .is_some_and(|game| scenario.match_groups[game.group as usize].reassign);
+        let reserved_block_count = if reassigns && end.reason == EndReason::LeaseExpired {
+            MAX_LEASE_TTL_BLOCKS - scenario.cluster.lease_ttl_blocks
+        } else {
+            0
+        };
+        let (height, sequence) = (end.height.0, sequence.0);
         self.record_session_event(
             id,
-            Event::Ended { lineage, delegation, height: end.height.0, sequence: sequence.0 },
+            Event::Ended { lineage, delegation, height, sequence, reserved_block_count },
         );
     }
 
