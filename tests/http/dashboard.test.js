@@ -99,6 +99,11 @@ test("warns of a quota that is nearly full, and of one that is full", async () =
   const [name, quota] = Object.entries(principals).find(([, it]) => it.used_bytes > 60_000);
   await runCommand("admin.toml", "quota", name, String(quota.used_bytes + 1000));
   await page.waitForText("#health.warning", `Over 80% of the quota: ${name}.`);
+  await runCommand("admin.toml", "quota", name, String(quota.used_bytes + 10));
+  await page.waitForText(
+    "#health.critical",
+    `almost full: ${name}. Growth beyond 10 B is refused.`,
+  );
   await runCommand("admin.toml", "quota", name, String(quota.used_bytes - 1000));
   await page.waitForText("#health.critical", `The quota is full, so growth is refused: ${name}.`);
   await page.locator("#quotas .badge.critical").waitFor();

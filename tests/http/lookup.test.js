@@ -161,4 +161,45 @@ test("stays short with 1,000 executors, and finds any of them", async () => {
   await page.unrouteAll({ behavior: "wait" });
 });
 
+test("does not deny a private record or its held credit", async () => {
+  const game = await client.delegate("cards", { keys: ["hand/ann"], privatePrefixes: ["hand/"] });
+  await (
+    await game.apply(new Transaction().put("hand/ann", "ace"))
+  ).committed;
+  await page.lookUp("prefix", "hand/");
+  await page.waitForText("#lookup-result", "No public record has this prefix.");
+  await page.lookUp("record", "hand/ann");
+  await page.waitForText('td[data-label="Held credit"]', "private");
+  await game.finish();
+});
+
+test("measures ages without the viewer's clock", async () => {
+  const game = await client.delegate("clock", { keys: ["clock"] });
+  const viewer = await openPage(cluster.nodes[0].http);
+  await viewer.addInitScript("{ const { now } = Date; Date.now = () => now() + 5 * 3600_000; }");
+  await viewer.reload();
+  await viewer.waitForText("#height", /\d/);
+  await viewer.lookUp("name", "clock");
+  const started = await viewer.textContent('#lookup-result [data-key="Started"] dd');
+  assert.match(started, /^\d+ s ago/);
+  await viewer.close();
+  await game.finish();
+});
+
+test("limits the lock of a revoked match to one lease TTL", async () => {
+  const game = await client.delegate("revoked", { keys: ["revoked"] });
+  const viewer = await openPage(cluster.nodes[0].http);
+  await viewer.route(`**/v1/delegations/${game.number}?*`, async (route) => {
+    const delegation = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...delegation, revoke_height: delegation.height } });
+  });
+  await viewer.lookUp("record", "revoked");
+  await viewer.waitForText("#lookup-result p", /was revoked, .* in 6 s at the latest/);
+  await viewer.unrouteAll({ behavior: "ignoreErrors" });
+  await viewer.close();
+  await game.revoke();
+  await page.lookUp("record", "revoked");
+  await page.waitForText("#lookup-result p", "a write abandons that match");
+});
+
 test("loads nothing from another origin, and throws no error", checkNoErrors);

@@ -16,6 +16,9 @@ pub struct RecentActivity {
     pub stalls: Vec<Stall>,
     /// `stalls` has all those after this height.
     pub stalls_start_height: u64,
+    /// The node's clock when it answered.
+    #[serde(default)]
+    pub now_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -51,7 +54,8 @@ pub struct Revert {
     pub delegations: Vec<u64>,
 }
 
-/// The delegations that one block moved to one standby, with nothing rolled back.
+/// The delegations that one block moved to one standby, with nothing rolled back. A planned switch
+/// is no failover.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failover {
     pub height: u64,
@@ -71,16 +75,20 @@ pub struct LostExecutor {
     pub executor: String,
 }
 
-/// Over 3 seconds in which a group of delegations lacked the standby that they asked for.
+/// The delegations of one group that each lacked the standby that they asked for, for over 3 seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UnprotectedPeriod {
     pub group: u64,
     /// That of its first block, as is `sealed_unix_ms`.
     pub height: u64,
     pub sealed_unix_ms: u64,
+    /// The longest time that one of them had no standby.
     pub duration_ms: u64,
+    /// The shortest such time.
+    #[serde(default)]
+    pub min_duration_ms: u64,
     pub has_ended: bool,
-    /// In its latest block.
+    /// Includes those that have ended.
     pub delegation_count: u32,
     /// The numbers of the first 100.
     pub delegations: Vec<u64>,

@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use leasehold_protocol::limits::MODEL_PART_BYTES;
 use leasehold_protocol::{
-    Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, Height, KeyList, LeaseEvent,
-    LeaseId, LeaseInfo, PartCharge, Receipt, RecordIndex, TransactionId, TransactionKind,
+    Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, GroupInfo, Height, KeyList,
+    LeaseEvent, LeaseId, LeaseInfo, PartCharge, Receipt, RecordIndex, TransactionId,
+    TransactionKind,
 };
 
 use crate::State;
@@ -48,6 +49,8 @@ pub struct Revert {
 pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
     pub promoted_count: u64,
+    /// The `Promoted` events that are planned switches, and no failovers.
+    pub switched_groups: Vec<GroupInfo>,
     pub reassigned_count: u64,
     pub checkpoint_count: u32,
     pub commit_lag_ms: u32,
@@ -170,7 +173,11 @@ impl BlockEffects {
     pub fn list_promotions(&self) -> Vec<(LeaseId, Vec<DelegationNumber>)> {
         let promotions = self.log.lease_events.iter().map(|(&lease, events)| {
             let members = events.iter().flat_map(|event| match event {
-                LeaseEvent::Promoted { members, .. } => &members[..],
+                LeaseEvent::Promoted { group, members }
+                    if !self.log.switched_groups.contains(group) =>
+                {
+                    &members[..]
+                }
                 _ => &[],
             });
             (lease, members.map(|member| member.notice.number).collect::<Vec<_>>())

@@ -254,6 +254,7 @@ impl PendingBlock {
                 members.iter().map(|it| u64::from(it.notice.byte_count)).sum::<u64>();
         });
         self.log.promoted_count += if is_switch { 0 } else { members.len() as u64 };
+        self.log.switched_groups.extend(is_switch.then_some(group));
         self.log.push_event(primary, LeaseEvent::Promoted { group, members });
         self.end_surplus_groups(&group);
     }

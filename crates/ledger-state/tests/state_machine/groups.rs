@@ -94,6 +94,7 @@ fn switches_the_roles_and_replaces_a_standby_in_one_epoch_each() {
     let (first, second, third) = (pair.primary, pair.standby, pair.ledger.register_lease("third"));
     let late = pair.ledger.create_update(pair.number, "late", None);
     pair.change_group(second, GroupAction::Switch).unwrap();
+    assert_eq!(pair.ledger.get_effects().list_promotions(), []);
     let group = pair.get_group();
     assert_eq!(
         (group.epoch.0, group.term.0, group.primary, group.standby),

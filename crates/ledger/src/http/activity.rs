@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use leasehold_api::{
     BlockSummary, ClassWrites, Failover, LostExecutor, RecentActivity, Revert, Stall,
@@ -12,14 +13,13 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{DelegationNumber, GroupId, Height, LeaseId};
 
 use super::server::Server;
+use super::unprotected::OpenPeriod;
 
 /// One minute.
 const MAX_BLOCKS: usize = 150;
 /// Of each kind.
 const MAX_INCIDENTS: usize = 100;
-const MAX_LISTED_DELEGATIONS: usize = 100;
-/// A new group attaches its standby sooner.
-const MIN_UNPROTECTED_MS: u64 = 3000;
+pub(super) const MAX_LISTED_DELEGATIONS: usize = 100;
 const MIN_STALL_MS: u64 = 1000;
 
 #[derive(Default)]
@@ -32,7 +32,7 @@ pub(super) struct Activity {
     executors: BTreeMap<LeaseId, String>,
     ended_periods: VecDeque<UnprotectedPeriod>,
     /// Of the groups that had no standby in the last block, however briefly.
-    open_periods: BTreeMap<GroupId, UnprotectedPeriod>,
+    open_periods: BTreeMap<GroupId, OpenPeriod>,
     stalls: VecDeque<Stall>,
     stalls_start_height: u64,
 }
@@ -56,7 +56,7 @@ pub(super) async fn record_activity(server: Arc<Server>) {
 
 impl Activity {
     pub fn summarize_blocks(&self) -> RecentActivity {
-        let open_periods = self.open_periods.values().filter(|period| is_reported(period));
+        let open_periods = self.open_periods.values().filter_map(OpenPeriod::get_report);
         let periods = self.ended_periods.iter().chain(open_periods.take(MAX_INCIDENTS));
         RecentActivity {
             blocks: self.blocks.clone().into(),
@@ -66,6 +66,7 @@ impl Activity {
             unprotected_periods: periods.cloned().collect(),
             stalls: self.stalls.clone().into(),
             stalls_start_height: self.stalls_start_height,
+            now_unix_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
     }
 
@@ -147,33 +148,19 @@ impl Activity {
     fn record_protection(&mut self, block: &BlockRecord) {
         let (state, sealed_unix_ms) = (block.effects.get_state(), block.sealed_unix_ms);
         let mut previous = std::mem::take(&mut self.open_periods);
-        for period in previous.values_mut() {
-            period.duration_ms = sealed_unix_ms.saturating_sub(period.sealed_unix_ms);
-        }
         for group in state.iterate_groups().filter(|it| it.standby.is_none() && it.member_count > 0)
         {
-            let mut period = previous.remove(&group.id).unwrap_or(UnprotectedPeriod {
-                group: group.id.0,
-                height: block.height.0,
-                sealed_unix_ms,
-                duration_ms: 0,
-                has_ended: false,
-                delegation_count: 0,
-                delegations: Vec::new(),
-            });
-            period.delegation_count = group.member_count;
-            period.delegations = list_first_numbers(state.iterate_members(group.id));
+            let mut period = (previous.remove(&group.id))
+                .unwrap_or_else(|| OpenPeriod::new(group.id.0, block.height.0, sealed_unix_ms));
+            period.append_block(sealed_unix_ms, state.iterate_members(group.id).map(|it| it.0));
             self.open_periods.insert(group.id, period);
         }
-        let ended = previous.into_values().filter(is_reported);
-        self.ended_periods
-            .extend(ended.map(|period| UnprotectedPeriod { has_ended: true, ..period }));
+        for mut period in previous.into_values() {
+            period.append_block(sealed_unix_ms, std::iter::empty());
+            self.ended_periods.extend(period.get_report().cloned());
+        }
         keep_latest(&mut self.ended_periods, MAX_INCIDENTS);
     }
-}
-
-fn is_reported(period: &UnprotectedPeriod) -> bool {
-    period.duration_ms > MIN_UNPROTECTED_MS
 }
 
 /// Returns the latest element that it has dropped.

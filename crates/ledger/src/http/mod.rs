@@ -16,6 +16,7 @@ mod socket;
 mod specification;
 mod streams;
 mod transactions;
+mod unprotected;
 mod voters;
 mod watch_events;
 

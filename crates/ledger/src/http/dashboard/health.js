@@ -1,6 +1,13 @@
 // Judges the cluster, for the banner that stays at the top of the page.
 
-import { formatCount, formatDuration, formatPercent, formatQuantity, sumBy } from "./format.js";
+import {
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatPercent,
+  formatQuantity,
+  sumBy,
+} from "./format.js";
 
 const VOTER_COUNT = 5;
 const QUORUM = 3;
@@ -11,6 +18,8 @@ const INCIDENT_WINDOW_MS = 5 * 60_000;
 // These two are the thresholds of the generated Prometheus alerts.
 const MAX_COMMIT_LAG_MS = 30_000;
 const MAX_QUOTA_USE = 0.8;
+/** A quota refuses growth that does not fit, so its usage stops short of the limit. */
+const FULL_QUOTA_USE = 0.99;
 const MAX_BUDGET_USE = 0.9;
 const MAX_CAPACITY_USE = 0.9;
 /** From here on, an executor could not take over the matches of a failed one. */
@@ -18,9 +27,10 @@ export const MAX_UTILIZATION = 0.9;
 const MAX_LISTED_NAMES = 3;
 
 export const getQuotaUse = (quota) => quota.used_bytes / Math.max(quota.limit_bytes, 1);
+const getFreeBytes = (quota) => Math.max(quota.limit_bytes - quota.used_bytes, 0);
 
 export function getQuotaLevel(quota) {
-  if (quota.used_bytes >= quota.limit_bytes) return "critical";
+  if (getFreeBytes(quota) === 0 || getQuotaUse(quota) >= FULL_QUOTA_USE) return "critical";
   return getQuotaUse(quota) > MAX_QUOTA_USE ? "warning" : "good";
 }
 
@@ -84,7 +94,7 @@ export function* iterateNodeProblems({ voters, replicas }) {
 }
 
 export function* iterateChainProblems(chain) {
-  const { leases, quotas, parameters } = chain;
+  const { leases, quotas } = chain;
   const serving = leases.filter((lease) => lease.isServing);
   const capacityUse =
     sumBy(serving, (lease) => lease.delegation_count) / sumBy(serving, (lease) => lease.capacity);
@@ -94,8 +104,7 @@ export function* iterateChainProblems(chain) {
     yield ["warning", `The executors hold ${formatPercent(capacityUse)} of their capacity.`];
   const late = leases.filter((lease) => lease.isLate).map((lease) => lease.executor);
   if (late.length > 0) yield ["warning", `Late renewals: ${listNames(late)}.`];
-  const isRecent = ({ height }) =>
-    (chain.height - height) * parameters.block_time_ms < INCIDENT_WINDOW_MS;
+  const isRecent = (incident) => chain.now_unix_ms - incident.sealed_unix_ms < INCIDENT_WINDOW_MS;
   const isMissing = (name) => !leases.some((lease) => lease.executor === name);
   const lost = new Set(chain.lost_executors.filter(isRecent).map(({ executor }) => executor));
   const missing = [...lost].filter(isMissing);
@@ -121,12 +130,21 @@ export function* iterateChainProblems(chain) {
     ];
   if (chain.commitLagMs > MAX_COMMIT_LAG_MS)
     yield ["warning", `A transaction waited ${formatDuration(chain.commitLagMs)} to commit.`];
-  const listQuotas = (level) =>
-    [["the chain", quotas.chain], ...Object.entries(quotas.principals)]
-      .filter(([, quota]) => getQuotaLevel(quota) === level)
-      .map(([name]) => name);
-  const [full, nearlyFull] = ["critical", "warning"].map(listQuotas);
+  yield* iterateQuotaProblems([["the chain", quotas.chain], ...Object.entries(quotas.principals)]);
+}
+
+function* iterateQuotaProblems(quotas) {
+  const listOwners = (entries) => listNames(entries.map(([name]) => name));
+  const full = quotas.filter(([, quota]) => getFreeBytes(quota) === 0);
   if (full.length > 0)
-    yield ["critical", `The quota is full, so growth is refused: ${listNames(full)}.`];
-  if (nearlyFull.length > 0) yield ["warning", `Over 80% of the quota: ${listNames(nearlyFull)}.`];
+    yield ["critical", `The quota is full, so growth is refused: ${listOwners(full)}.`];
+  for (const [level, summary] of [
+    ["critical", "The quota is almost full"],
+    ["warning", "Over 80% of the quota"],
+  ]) {
+    const entries = quotas.filter(([, it]) => getQuotaLevel(it) === level && getFreeBytes(it) > 0);
+    if (entries.length === 0) continue;
+    const limits = listNames(entries.map(([, quota]) => formatBytes(getFreeBytes(quota))));
+    yield [level, `${summary}: ${listOwners(entries)}. Growth beyond ${limits} is refused.`];
+  }
 }

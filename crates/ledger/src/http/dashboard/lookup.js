@@ -31,11 +31,9 @@ const MAX_CONCURRENT_REQUESTS = 4;
 
 /** Returns what the descriptions need besides their subject. */
 async function fetchContext() {
-  const [{ block_time_ms: blockTimeMs }, { principals }] = await Promise.all([
-    fetchJson("parameters"),
-    fetchLocally("principals"),
-  ]);
-  return { blockTimeMs, principals };
+  const [{ block_time_ms: blockTimeMs, lease_ttl_blocks: leaseTtlBlocks }, { principals }] =
+    await Promise.all([fetchJson("parameters"), fetchLocally("principals")]);
+  return { blockTimeMs, leaseTtlBlocks, principals };
 }
 
 function describeState({ state, reason, resumable, reserved }) {
@@ -63,6 +61,11 @@ function describeStandby({ standby, standby_requested: isRequested, state }) {
 function describePrefixes(label, prefixes) {
   const createItem = (prefix) => [createLink({ prefix }, createKey(prefix)), " "];
   return prefixes?.length > 0 && [label, prefixes.map(createItem)];
+}
+
+/** A revoked delegation that its executor does not hand back reverts after one lease TTL. */
+function getLatestEndHeight({ leaseTtlBlocks }, delegation) {
+  return Math.min(delegation.end_height, (delegation.revoke_height ?? Infinity) + leaseTtlBlocks);
 }
 
 function describeDelegation(context, delegation) {
@@ -99,7 +102,7 @@ function describeDelegation(context, delegation) {
     delegation.reassign && ["After a failure", "the ledger reassigns it"],
     ["Started", formatHeight(delegation.start_height)],
     endedHeight === null
-      ? ["Ends", formatHeight(delegation.end_height)]
+      ? ["Ends", formatHeight(getLatestEndHeight(context, delegation))]
       : ["Ended", formatHeight(endedHeight)],
     delegation.revoke_height !== null && ["Revoked", formatHeight(delegation.revoke_height)],
     [
@@ -135,7 +138,7 @@ function describeLock({ delegation, held_reason: reason, held_by: holder }) {
   if (delegation !== null) return createDelegationLink(delegation);
   return reason === "resumable"
     ? ["none, but ", createDelegationLink(holder), " may resume"]
-    : "free";
+    : "none";
 }
 
 /** For each `held_reason`, what the credit waits for. `match` and `deadline` are of `held_by`. */
@@ -173,9 +176,13 @@ function createRecordTable(records, emptyText) {
     record.key,
     createKeyLink(record.key),
     describeLock(record),
-    record.private ? "private" : createValue(record.value),
-    record.held_credit ? BigInt(record.held_credit).toLocaleString("en-US") : "–",
-    record.version ?? "–",
+    ...(record.private
+      ? ["private", "private", "private"]
+      : [
+          createValue(record.value),
+          record.held_credit ? BigInt(record.held_credit).toLocaleString("en-US") : "–",
+          record.version ?? "–",
+        ]),
   ];
   return createTable(
     ["Key", "Locked by", "Value", "Held credit", "Version"],
@@ -193,6 +200,16 @@ function createPageLinks(query, nextAfter) {
   );
 }
 
+function describeLockEnd(context, delegation) {
+  if (delegation.reserved) return " has reverted, and locks this record while it is reassigned.";
+  if (delegation.ended_height !== null) return " locked this record, and has just ended.";
+  const endHeight = getLatestEndHeight(context, delegation);
+  const end = formatRelativeTime(context, endHeight, delegation.height);
+  return delegation.revoke_height === null
+    ? ` locks this record until it ends. Unless its owner finishes, revokes or extends it, that is ${end}.`
+    : ` was revoked, and locks this record until it ends, which is ${end} at the latest.`;
+}
+
 async function lookUpRecord(context, { record: key }) {
   const { height, records } = await fetchLocally("records", { key });
   const [{ delegation: number }] = records;
@@ -200,16 +217,20 @@ async function lookUpRecord(context, { record: key }) {
   if (number === null)
     return [
       createRecordTable(records),
-      createElement("p", {}, "No delegation locks this record.", creditNote),
+      createElement(
+        "p",
+        {},
+        "No delegation locks this record. If a resumable match has it, a write abandons that match.",
+        creditNote,
+      ),
     ];
   const delegation = await fetchLocally(`delegations/${number}`);
-  const end = formatRelativeTime(context, delegation.end_height, delegation.height);
   const explanation = [
     "The match ",
     createKey(delegation.name),
     " of ",
     createOwnerLink(context.principals, delegation.owner),
-    ` locks this record until it ends. Unless its owner finishes, revokes or extends it, that is ${end}.`,
+    describeLockEnd(context, delegation),
   ];
   return [
     createRecordTable(records),
@@ -224,7 +245,8 @@ async function lookUpPrefix(_, query) {
     limit: PAGE_LENGTH,
   });
   return [
-    createRecordTable(records, "No record has this prefix."),
+    createRecordTable(records, "No public record has this prefix."),
+    createNote("A listing omits private records."),
     createPageLinks(query, hasMore && records.at(-1).key),
   ];
 }

@@ -152,10 +152,13 @@ const INCIDENT_DESCRIPTIONS = {
     ` to ${executor ?? "a standby"}`,
   ],
   lost_executors: ({ executor }) => [createBadge("warning", "lost"), ` ${executor}`],
-  unprotected_periods: ({ has_ended: hasEnded, duration_ms: durationMs }) => [
-    createBadge("warning", hasEnded ? "had no standby" : "no standby"),
-    ` for ${formatDuration(durationMs)}`,
-  ],
+  unprotected_periods: (period) => {
+    const durations = new Set([period.min_duration_ms, period.duration_ms].map(formatDuration));
+    return [
+      createBadge("warning", period.has_ended ? "had no standby" : "no standby"),
+      ` for ${[...durations].join(" to ")}`,
+    ];
+  },
 };
 
 function renderIncidents(chain) {

@@ -5,18 +5,21 @@ import { formatDuration } from "./format.js";
 /** The last answer of `fetchChain`, and when this page last saw its height rise. */
 let chain;
 let blockTime = performance.now();
+let answerTime = performance.now();
 
 export function updateTimeline(latest) {
   if (latest.height !== chain?.height) blockTime = performance.now();
-  chain = latest;
+  [chain, answerTime] = [latest, performance.now()];
 }
 
 /** Returns how long this page has seen no new block. */
 export const getSilenceMs = () => performance.now() - blockTime;
 
-/** The age comes from the leader's clock, unless this page has itself seen a longer silence. */
+/** The age comes from the nodes' clocks, never the viewer's, unless this page has itself seen a longer silence. */
 export function getLastBlockAgeMs() {
-  const sealedAgeMs = Date.now() - (chain?.blocks.at(-1)?.sealed_unix_ms ?? Date.now());
+  const block = chain?.blocks.at(-1);
+  if (!block) return getSilenceMs();
+  const sealedAgeMs = chain.now_unix_ms - block.sealed_unix_ms + performance.now() - answerTime;
   return Math.max(sealedAgeMs, getSilenceMs());
 }
 
