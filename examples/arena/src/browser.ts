@@ -29,6 +29,8 @@ import {
 
 const POLL_INTERVAL_MS = 400;
 const NOTICE_DURATION_MS = 8000;
+/** Start appears where Play was, so the second tap of a double tap would pay the fee. */
+const START_DELAY_MS = 700;
 /** How far each key shifts the army's target. */
 const KEY_SHIFTS = new Map([
   ["ArrowLeft", [-50, 0]],
@@ -61,6 +63,11 @@ let connection: { token: string; client: Client; handle?: Delegation } | undefin
 /** The match on the boards, which stays there after its end. */
 let matchName: string | undefined;
 let noticeTimer: ReturnType<typeof setTimeout> | undefined;
+/** The token of the seat whose surrender has yet to commit. */
+let surrenderToken: string | undefined;
+
+const sleep = (delayMs: number): Promise<void> =>
+  new Promise((resolve) => setTimeout(resolve, delayMs));
 
 function setNotice(text?: string): void {
   model.notice = text;
@@ -81,10 +88,18 @@ function closeConnection(): void {
   model.isConnected = false;
 }
 
+async function delayStart(): Promise<void> {
+  model.pendingActions.add("start");
+  await sleep(START_DELAY_MS);
+  model.pendingActions.delete("start");
+  renderPage(model);
+}
+
 /** Makes the connection and the boards follow the game server's `session`. */
 function applySession(session: Session): void {
   const { lobby, match } = session;
   if (match?.name !== model.session.match?.name) model.notice = undefined;
+  if (lobby && !model.session.lobby) void delayStart();
   model.session = session;
   if (lobby) resetBoards();
   if (match?.token === connection?.token) return;
@@ -119,8 +134,9 @@ function handleEvent(event: HandleEvent): void {
   if (event.type === "rolled_back") {
     connection?.handle?.acknowledgeRollback();
     const loss = formatTicks(Math.max(previousTick - model.live.tick, 0));
+    const suffix = surrenderToken === connection?.token ? " Your surrender is sent again." : "";
     setNotice(
-      `The match went back to its last checkpoint, which lost ${loss} of play and no coins.`,
+      `The match went back to its last checkpoint, which lost ${loss} of play and no coins.${suffix}`,
     );
   }
   // The next session has the result of an ended match, or else causes another join.
@@ -136,6 +152,20 @@ function sendCommand(...bytes: number[]): void {
     // The handle's events explain the other failures.
     if (error instanceof LeaseholdError && error.code === "overloaded") setNotice(error.message);
   });
+}
+
+/** Unlike the other commands, a surrender is repeated after a refusal or a rollback until it commits. */
+async function sendSurrender(): Promise<void> {
+  const token = model.session.match?.token;
+  if (token === undefined || token === surrenderToken) return;
+  surrenderToken = token;
+  while (model.session.match?.token === token) {
+    const handle = model.isConnected && isFighting(model) ? connection?.handle : undefined;
+    const call = handle?.call(Uint8Array.of(Command.Surrender));
+    if (await call?.then(({ committed }) => committed).catch(() => undefined)) break;
+    await sleep(POLL_INTERVAL_MS);
+  }
+  if (surrenderToken === token) surrenderToken = undefined;
 }
 
 async function runAction(action: string): Promise<void> {
@@ -181,7 +211,7 @@ async function pollService(service: string, refresh: () => Promise<void>): Promi
       () => model.unreachableServices.add(service),
     );
     renderPage(model);
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    await sleep(POLL_INTERVAL_MS);
   }
 }
 
@@ -192,8 +222,10 @@ for (const kind of [0, 1]) {
     sendCommand(Command.Train, kind);
   });
 }
-findElement("surrender").addEventListener("click", () => {
-  sendCommand(Command.Surrender);
+findElement("surrender").addEventListener("click", () => void sendSurrender());
+// The game server would otherwise notice a closed tab only by its silence.
+addEventListener("pagehide", () => {
+  if (model.session.lobby) void fetch("cancel", { method: "POST", headers, keepalive: true });
 });
 findElement("live").addEventListener("pointerdown", (event) => {
   const { x, y } = liveBoard.toFieldPoint(event);

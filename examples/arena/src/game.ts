@@ -35,6 +35,11 @@ const HOUSE_FUNDS = 1_000_000_000;
 const MATCH_DURATION_MS = 10 * 60_000;
 /** Four full armies need more than the default. */
 const CALL_FUEL = 3_000_000;
+/** The page polls every 400 ms, so a player who is silent for this long has closed the tab. */
+const PRESENCE_TIMEOUT_MS = 5000;
+const RELEASE_TIMEOUT_MS = 10_000;
+const RELEASE_POLL_INTERVAL_MS = 100;
+const SWORD_LOCK_MESSAGE = "The sword is locked in a match.";
 const RETRY_DELAY_MS = 400;
 /** The errors of a retry that say nothing about the first attempt. */
 const INCONCLUSIVE_CODES = ["outcome_unknown", "unavailable", "overloaded", "expired"];
@@ -47,6 +52,8 @@ export class GameError extends Error {}
 export interface Player {
   secret: string;
   name: string;
+  /** The `performance.now()` of the player's last request. */
+  seenAt: number;
   /** The players of one lobby share this array. Nothing is charged or locked before the start. */
   lobby?: Player[];
   seat?: { match: Match; slot: number; token: string };
@@ -62,6 +69,9 @@ interface Match {
 
 const hasCode = (error: unknown, codes: string[]): boolean =>
   error instanceof LeaseholdError && codes.includes(error.code);
+
+/** A request to a match that has lost its executor would delay the changes of all players. */
+const isConnected = (handle: Delegation): boolean => handle.connectionState === "connected";
 
 /** Repeats an idempotent `request` after `outcome_unknown`, so that every paid fee has its seat. */
 async function retryUntilKnown<T>(request: () => Promise<T>): Promise<T> {
@@ -87,6 +97,11 @@ function describeOutcome(reason: Error, playerName: string): string {
     : `${winner} won the match.`;
 }
 
+function removeFromLobby(player: Player): void {
+  player.lobby?.splice(player.lobby.indexOf(player), 1);
+  player.lobby = undefined;
+}
+
 export class Game {
   readonly #players = new Map<string, Player>();
   readonly #matches = new Set<Match>();
@@ -108,14 +123,22 @@ export class Game {
   /** Returns the player with `secret`, or a new one. */
   async findPlayer(secret: string): Promise<Player> {
     const known = this.#players.get(secret);
-    if (known) return known;
+    if (known) return Object.assign(known, { seenAt: performance.now() });
     const { size } = this.#players;
     const suffix = size < NAMES.length ? "" : String(Math.floor(size / NAMES.length) + 1);
     const name = `${NAMES[size % NAMES.length] ?? ""}${suffix}`;
-    const player = { secret: secret || randomUUID(), name };
+    const player = { secret: secret || randomUUID(), name, seenAt: performance.now() };
     this.#players.set(player.secret, player);
     await this.client.write(new Transaction().add(getWalletKey(player.name), GIFT));
     return player;
+  }
+
+  /** Removes the players of closed tabs from their lobbies, so that no match charges them. */
+  removeAbsentPlayers(): Promise<void> {
+    return this.#serializeChange(() => {
+      for (const player of this.#players.values())
+        if (performance.now() - player.seenAt > PRESENCE_TIMEOUT_MS) removeFromLobby(player);
+    });
   }
 
   describeSession({ secret, name, lobby, seat, result }: Player): Session {
@@ -124,7 +147,8 @@ export class Game {
   }
 
   /** Joins the players who wait, or else a running match with a free slot, or else a new lobby. */
-  joinMatch(player: Player): Promise<void> {
+  async joinMatch(player: Player): Promise<void> {
+    await this.#waitForSwordRelease([player]);
     return this.#serializeChange(async () => {
       const { name, seat } = player;
       if (player.lobby) return;
@@ -133,7 +157,8 @@ export class Game {
       const lobbies = [...this.#players.values()].map(({ lobby }) => lobby);
       const lobby = lobbies.find((members) => members && members.length < MAX_SEATS);
       const match = [...this.#matches].find(
-        ({ playerNames }) => playerNames.length < MAX_SEATS && !playerNames.includes(name),
+        ({ handle, playerNames }) =>
+          isConnected(handle) && playerNames.length < MAX_SEATS && !playerNames.includes(name),
       );
       if (!lobby && match && (await this.#joinRunningMatch(player, match))) return;
       player.seat = player.result = undefined;
@@ -144,13 +169,13 @@ export class Game {
   leaveLobby(player: Player): Promise<void> {
     return this.#serializeChange(() => {
       if (player.seat) throw new GameError("The match has already started.");
-      player.lobby?.splice(player.lobby.indexOf(player), 1);
-      player.lobby = undefined;
+      removeFromLobby(player);
     });
   }
 
   /** A player who is alone plays against the house. */
-  startMatch(player: Player): Promise<void> {
+  async startMatch(player: Player): Promise<void> {
+    await this.#waitForSwordRelease(player.lobby ?? []);
     return this.#serializeChange(async () => {
       const { lobby, seat } = player;
       if (seat) return; // Another player of the lobby has started it.
@@ -162,13 +187,15 @@ export class Game {
   }
 
   /** Buys from the house or sells to it. The guards of `update` keep a trade from being paid twice. */
-  tradeSword({ name, lobby }: Player, isBuying: boolean): Promise<void> {
+  async tradeSword(player: Player, isBuying: boolean): Promise<void> {
+    await this.#waitForSwordRelease([player]);
     return this.#serializeChange(async () => {
+      const { name, lobby } = player;
       if (isBuying && lobby)
         await this.#checkBalance(name, SWORD_PRICE + ENTRY_FEE, "With the entry fee, that costs");
       // A delegation that has reverted no longer locks the sword, and a write would abandon it.
-      if (this.#isSwordInMatch()) throw new GameError("The sword is locked in a match.");
-      await this.client.waitUntilWritable([SWORD_KEY]);
+      const isLocked = (await this.client.read([SWORD_KEY])).getDelegation(SWORD_KEY) !== null;
+      if (isLocked || this.#isSwordInMatch()) throw new GameError(SWORD_LOCK_MESSAGE);
       const [seller, buyer] = isBuying ? [HOUSE, name] : [name, HOUSE];
       await this.client.update([SWORD_KEY], (records, transaction) => {
         const owner = records.getText(SWORD_KEY);
@@ -206,13 +233,29 @@ export class Game {
 
   async #isOutOfMatch({ handle }: Match, slot: number): Promise<boolean> {
     // A read fails if the match has just ended, and the subscription then has its last state.
-    const world = decodeWorld(await handle.read().catch(() => handle.state));
+    const world = decodeWorld(
+      isConnected(handle) ? await handle.read().catch(() => handle.state) : handle.state,
+    );
     return world.isFinished || isDefeated(world, slot);
   }
 
   #isSwordInMatch(): boolean {
     const worlds = [...this.#matches].map(({ handle }) => decodeWorld(handle.state));
     return worlds.some(({ isFinished, swordOwner }) => !isFinished && swordOwner !== undefined);
+  }
+
+  /**
+   * The last match of a sword that one of `players` owns may have yet to commit its release. This
+   * runs before `#serializeChange`, so that the wait delays no other player.
+   */
+  async #waitForSwordRelease(players: Player[]): Promise<void> {
+    const deadline = performance.now() + RELEASE_TIMEOUT_MS;
+    while (!this.#isSwordInMatch() && performance.now() < deadline) {
+      const records = await this.client.read([SWORD_KEY]);
+      const isOwned = players.some(({ name }) => name === records.getText(SWORD_KEY));
+      if (!isOwned || records.getDelegation(SWORD_KEY) === null) return;
+      await sleep(RELEASE_POLL_INTERVAL_MS);
+    }
   }
 
   /** Each seat's record holds its fee. The wallets stay unlocked, and a player's sword does not. */
@@ -228,10 +271,10 @@ export class Game {
       return { source: getWalletKey(name), target, amount: ENTRY_FEE };
     });
     const keys = fees.map(({ target }) => target);
-    const swordOwner = (await this.client.read([SWORD_KEY])).getText(SWORD_KEY) ?? HOUSE;
+    const records = await this.client.read([SWORD_KEY]);
+    const swordOwner = records.getText(SWORD_KEY) ?? HOUSE;
     if (swordOwner !== HOUSE && names.includes(swordOwner) && !this.#isSwordInMatch()) {
-      // The owner's last match may have yet to commit the release.
-      await this.client.waitUntilWritable([SWORD_KEY]);
+      if (records.getDelegation(SWORD_KEY) !== null) throw new GameError(SWORD_LOCK_MESSAGE);
       transaction.expectValue(SWORD_KEY, swordOwner);
       keys.push(SWORD_KEY);
     }

@@ -11,6 +11,7 @@ import { DevCluster, loadProfile } from "@leasehold/client/node";
 import { Game, GameError, type Player } from "./game.js";
 
 const EXECUTOR_RESTART_DELAY_MS = 2000;
+const PRESENCE_INTERVAL_MS = 500;
 const FILES = new Map([
   ["/", { path: "../public/index.html", type: "text/html; charset=utf-8" }],
   ["/arena.css", { path: "../public/arena.css", type: "text/css" }],
@@ -120,6 +121,7 @@ function listOrigins(): [string, string] {
 
 try {
   game = await Game.start(client, await readFile(new URL("program.wasm", import.meta.url)));
+  setInterval(() => void game.removeAbsentPlayers(), PRESENCE_INTERVAL_MS);
   await once(server.listen(Number(process.env.PORT ?? 0), "127.0.0.1"), "listening");
   console.log(`Play at ${listOrigins()[0]}\nDashboard: ${profile.ledgerUrls[0] ?? ""}`);
   await Promise.race([once(process, "SIGINT"), once(process, "SIGTERM")]);

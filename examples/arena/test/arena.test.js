@@ -259,6 +259,30 @@ test("plays against the house until the wallet is empty, and says so", async () 
   await cy.waitForText("#wallet", /^100$/);
 });
 
+test("charges no fee for a double tap on Play", async () => {
+  const isStartDisabled = await cy.evaluate(async () => {
+    const [play, start] = ["play", "start"].map((id) => globalThis.document.getElementById(id));
+    play.click();
+    await new Promise((resolve) =>
+      new globalThis.MutationObserver(() => start.hidden || resolve()).observe(start, {
+        attributes: true,
+      }),
+    );
+    return start.disabled;
+  });
+  assert.equal(isStartDisabled, true);
+});
+
+test("completes a surrender during a reconnect", async () => {
+  await cy.tap("#start");
+  await waitForStandby(cy);
+  await cy.tap("#kill-both");
+  await cy.waitForText("#status", "Reconnecting");
+  await cy.tap("#surrender");
+  await cy.waitForText("#notice", "house won the match.");
+  assert.ok(cy.notices.some((text) => text.includes("Your surrender is sent again.")));
+});
+
 test("refuses the actions of another site, and throws no error", async () => {
   const response = await fetch(`${url}/play`, {
     method: "POST",

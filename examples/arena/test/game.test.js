@@ -72,3 +72,25 @@ test("releases the sword of a defeated player while the match continues", async 
   assert.equal(await readBalance(bo), 90n);
   assert.equal((await client.listDelegations()).length, 1);
 });
+
+test("serves other players while a sale waits for the sword's release", async () => {
+  const [cy, di] = await Promise.all(["c", "d"].map((secret) => game.findPlayer(secret)));
+  await game.tradeSword(cy, true);
+  const lock = await client.delegate("lock", { keys: [SWORD_KEY] });
+  const sale = game.tradeSword(cy, false);
+  await game.leaveLobby(di);
+  await lock.finish();
+  await sale;
+  assert.equal(await readBalance(cy), 100n);
+});
+
+test("removes only a silent player from the lobby", async (context) => {
+  // The running match has room for one more player.
+  for (const secret of ["d", "e", "f"]) await game.joinMatch(await game.findPlayer(secret));
+  const now = performance.now();
+  context.mock.method(performance, "now", () => now + 6000);
+  const present = await game.findPlayer("f");
+  assert.equal(present.lobby.length, 2);
+  await game.removeAbsentPlayers();
+  assert.deepEqual(game.describeSession(present).lobby, [present.name]);
+});
