@@ -98,9 +98,12 @@ impl Format {
         let text = fs::read_to_string(&path).unwrap_or_default();
         let pinned: BTreeSet<_> = text.lines().map(str::to_owned).collect();
         let removed = pinned.difference(&self.lines).map(|line| format!("\n- {line}"));
+        // Instances of a generic enum share a name, so a new layout at a pinned index is a change.
         let is_appended_variant = |line: &str| {
-            let first_variant = format!("{} 00 ", line.split(' ').next().unwrap_or_default());
-            pinned.iter().any(|pinned_line| pinned_line.starts_with(&first_variant))
+            let Some((name, index)) = parse_variant(line) else { return false };
+            let variants = pinned.iter().filter_map(|line| parse_variant(line));
+            let last_index = variants.filter(|it| it.0 == name).map(|it| it.1).max();
+            last_index.is_some_and(|last_index| index > last_index)
         };
         let is_lenient = is_released && self.allows_appended_variants;
         let added = (self.lines.difference(&pinned))
@@ -113,6 +116,12 @@ impl Format {
             }
         }
     }
+}
+
+/// Returns the enum's name and the variant's index, if `line` describes a variant.
+fn parse_variant(line: &str) -> Option<(&str, u32)> {
+    let mut words = line.split(' ');
+    Some((words.next()?, words.next()?.parse().ok()?))
 }
 
 #[cfg(test)]
@@ -155,6 +164,9 @@ mod tests {
         check_stored(define_format!(1, Get { first: u8, last: u8 }, Put(u16), Ping)).unwrap();
         check_stored(define_format!(1, Get { first: u8, last: u8 }, Ping, Put(u16))).unwrap_err();
         check_stored(define_format!(1, Get { first: u8, last: u8 }, Put(u16, u8))).unwrap_err();
+        let new_instance =
+            define_format!(1, Get { first: u8, last: u8 }, Put(u16), Ping(Result<u8, String>));
+        assert!(check_stored(new_instance).unwrap_err().contains("+ Result 00 Ok: u8"));
         let next_version = define_format!(2, Ping);
         next_version.check_pin(path, true).unwrap();
         next_version.check_pin(path, false).unwrap();
