@@ -232,9 +232,8 @@ function* checkRecoveryTime(history) {
 
 function* checkHealthyReverts(history) {
   const { timeline } = history;
-  const revokes = groupBy(history.getEvents("revoke"), ({ name }) => name);
   for (const delegation of history.delegations.filter(({ state }) => state === "reverted")) {
-    if (delegation.reason === "revoked" && revokes.get(delegation.name).length > 0) continue;
+    if (history.isRevokedExplicitly(delegation)) continue;
     if (isRevertedByCongestion(history, delegation)) continue;
     const isCause = ({ action, start, at }) =>
       !action.startsWith("cut_from") &&

@@ -9,7 +9,7 @@
  * | `temporary/unit/N` | Not a balance |
  */
 import { Transaction } from "@leasehold/client";
-import { endName, RECOVERY_TERMS, startName } from "./names.js";
+import { endName, RECOVERY_TERMS, recordFinalKeys, startName } from "./names.js";
 import { createRandom, fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { INITIAL_BALANCE, KEY_PREFIX } from "./table.js";
 
@@ -94,6 +94,7 @@ async function runEscrow(context, escrow) {
     });
     const pending = handle ? await playEscrow(context, escrow, handle) : [];
     await endName(context, name, boardKey);
+    if (handle) await recordFinalKeys(context, name);
     await Promise.all(pending);
     handle?.close();
   };

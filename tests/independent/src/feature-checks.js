@@ -25,13 +25,13 @@ function* listMarkets(history) {
 }
 
 /** Returns the amounts that the fees, tips, prizes and refunds up to a listing's height leave. */
-function calculateAmounts({ records, matches }) {
+function calculateAmounts(history, { records, matches }) {
   const amounts = Object.fromEntries(PLAYERS.map((p) => [`wallet/${p}`, INITIAL_BALANCE]));
   const moveAmount = (source, target, amount) => {
     amounts[source] -= amount;
     amounts[target] = (amounts[target] ?? 0) + amount;
   };
-  for (const { match, fees, winner, outcome, joins } of matches) {
+  for (const { name, match, fees, winner, outcome, joins } of matches) {
     const poolKey = `pool/${match}`;
     const isRefunded = outcome !== undefined && outcome !== "finished";
     if (!isRefunded) fees.forEach((fee) => moveAmount(`wallet/${fee.player}`, poolKey, fee.amount));
@@ -46,7 +46,7 @@ function calculateAmounts({ records, matches }) {
       const isOvertaken =
         outcome === "finished" &&
         (code === "join_refunded" ||
-          (code === "outcome_unknown" && records[stakeKey]?.value === 0));
+          (code === "outcome_unknown" && !history.hasFinalKey(name, stakeKey)));
       if (records[stakeKey] && !isRefunded && !isOvertaken) {
         moveAmount(`wallet/${player}`, stakeKey, STAKE);
       }
@@ -60,7 +60,7 @@ function calculateAmounts({ records, matches }) {
 export function* checkPayments(history) {
   for (const listing of listMarkets(history)) {
     const { market, height, records, matches } = listing;
-    const amounts = calculateAmounts(listing);
+    const amounts = calculateAmounts(history, listing);
     const isResumable = ({ holder, outcome }) => !holder && !outcome;
     for (const key of new Set([...Object.keys(amounts), ...Object.keys(records)])) {
       const { value = 0, held = 0, lock } = records[key] ?? {};

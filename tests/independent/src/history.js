@@ -114,6 +114,32 @@ export class History {
     return height < Math.min(endedHeight + RESERVATION_BLOCKS, successor?.startHeight ?? Infinity);
   }
 
+  /**
+   * Whether a recorded client's revoke can have reached `delegation` before the height `endHeight`.
+   * A revoke names the delegation that had started before the call, or a later one that its handle saw.
+   */
+  wasRevokeRequested({ name, number, startHeight }, endHeight) {
+    const getHeight = this.timeline.getHeight;
+    const isCall = (event) =>
+      event.name === name && startHeight <= getHeight(event.at) && getHeight(event.at) < endHeight;
+    const isResult = (event) =>
+      event.name === name && number <= event.delegation && getHeight(event.start) < endHeight;
+    return this.getEvents("revoke").some(isCall) || this.getEvents("revoke_result").some(isResult);
+  }
+
+  /** Whether `delegation` ended by a recorded client's explicit revoke. */
+  isRevokedExplicitly(delegation) {
+    const { reason, endedHeight } = delegation;
+    return reason === "revoked" && this.wasRevokeRequested(delegation, endedHeight);
+  }
+
+  /** Whether the last delegation of `name` ended with `key`, which shows that a join was taken. */
+  hasFinalKey(name, key) {
+    return this.getEvents("final_keys").some(
+      (event) => event.name === name && event.keys.some((it) => it.endsWith(`/${key}`)),
+    );
+  }
+
   /** Whether `delegation` is at least the third consecutive successor whose lease expired. */
   hasUsedRetries(delegation) {
     const delegations = this.allDelegationsByName.get(delegation.name);

@@ -11,7 +11,7 @@
  * | `arena/M/item/P`, `arena/M/tip/P` | P's item while it is in play; what P paid when it left |
  */
 import { Transaction } from "@leasehold/client";
-import { endName, RECOVERY_TERMS, startName } from "./names.js";
+import { endName, RECOVERY_TERMS, recordFinalKeys, startName } from "./names.js";
 import { createRandom, fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { INITIAL_BALANCE, KEY_PREFIX } from "./table.js";
 
@@ -55,6 +55,7 @@ class MarketMatch {
     });
     if (handle) await this.#play(handle);
     await endName(context, name, poolKey);
+    if (handle) await recordFinalKeys(context, name);
     await Promise.all(this.#pending);
     handle?.close();
   }

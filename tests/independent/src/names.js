@@ -1,6 +1,6 @@
 /** The start and the end of a name, for the workloads that do not test those themselves. */
 import { Transaction } from "@leasehold/client";
-import { ignoreRefusal, sleep, waitUntil } from "./support.js";
+import { fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 
 /** The ways to recover from an executor's failure that the ledger offers. */
 export const RECOVERY_TERMS = [
@@ -26,8 +26,28 @@ export async function startName(client, name, options) {
   }
 }
 
+/** Records `revoke`, a call that revokes the delegation of `handle`, with the last number that it can name. */
+export async function recordRevoke({ recordEvent }, name, handle, revoke) {
+  const { at: start } = recordEvent("revoke", { name });
+  await revoke().finally(() =>
+    recordEvent("revoke_result", { name, start, delegation: handle.number }),
+  );
+}
+
+/** Records the keys with which `name` ended. They decide a join whose outcome is unknown. */
+export async function recordFinalKeys({ client, cluster, recordEvent }, name) {
+  let attemptCount = 0;
+  const { keys } = await waitUntil(`the keys of ${name}`, 180000, async () => {
+    const { number } = (await client.getDelegation(name)).assignment;
+    const { http } = cluster.ledgerNodes[attemptCount++ % cluster.ledgerNodes.length];
+    return fetchJson(`${http}/v1/delegations/${number}`, 2000);
+  });
+  recordEvent("final_keys", { name, keys });
+}
+
 /** Abandons `name` unless it has an outcome. `integerKey` is one of its keys, with 8 bytes or more. */
-export function endName({ client, recordEvent }, name, integerKey) {
+export function endName(context, name, integerKey) {
+  const { client } = context;
   return waitUntil(`the outcome of ${name}`, 180000, async () => {
     const info = await client.getDelegation(name).catch((error) => {
       if (error.code !== "not_found") throw error;
@@ -37,9 +57,10 @@ export function endName({ client, recordEvent }, name, integerKey) {
       // A change to one of its keys abandons a resumable delegation.
       await client.write(new Transaction().add(integerKey, 0));
     } else {
-      recordEvent("revoke", { name });
       const handle = await client.attach(name, { slot: null });
-      await handle.abandon().finally(() => handle.close());
+      await recordRevoke(context, name, handle, () => handle.abandon()).finally(() =>
+        handle.close(),
+      );
     }
   });
 }

@@ -66,11 +66,13 @@ export function* checkBursts(history) {
 }
 
 /** The charges that agree with the results of one player's identical joins, in a finished match. */
-function listAllowedCharges(codes) {
+function listAllowedCharges(history, { name, player, codes }) {
   if (codes.includes("ok")) return [JOIN_FEE];
   if (codes.includes("join_refunded")) return [0];
   if (codes.includes("already_added")) return [JOIN_FEE];
-  return codes.includes("outcome_unknown") ? [0, JOIN_FEE] : [0];
+  return codes.includes("outcome_unknown") && history.hasFinalKey(name, `seat/${player}`)
+    ? [JOIN_FEE]
+    : [0];
 }
 
 export function* checkJoins(history) {
@@ -79,7 +81,7 @@ export function* checkJoins(history) {
     const isFinished = history.outcomesByName.get(listing.name)[0]?.outcome === "finished";
     for (const join of joinsByName.get(listing.name)) {
       const charge = INITIAL_BALANCE - listing.amounts[`wallet/${join.player}`];
-      const finalCharges = isFinished ? listAllowedCharges(join.codes) : [0];
+      const finalCharges = isFinished ? listAllowedCharges(history, join) : [0];
       const allowedCharges = listing.isFinal ? finalCharges : [0, JOIN_FEE];
       if (!allowedCharges.includes(charge)) {
         yield [`expected a charge of ${allowedCharges.join(" or ")}`, join, listing];

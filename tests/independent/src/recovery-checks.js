@@ -28,9 +28,7 @@ export function isRevertedByCongestion(history, { executor, reason, endedHeight 
 /** Whether `delegation` reverted, other than by congestion or a recorded client's explicit revoke. */
 function isLost(history, delegation) {
   if (isRevertedByCongestion(history, delegation)) return false;
-  const { name, state, reason } = delegation;
-  const isRevoked = () => history.getEvents("revoke").some((revoke) => revoke.name === name);
-  return state === "reverted" && !(reason === "revoked" && isRevoked());
+  return delegation.state === "reverted" && !history.isRevokedExplicitly(delegation);
 }
 
 /** Each executor fault that hit the primary or the standby of a delegation while it had both. */
@@ -135,7 +133,6 @@ export function* checkHandleContinuity(history) {
 }
 
 export function* checkReassignment(history) {
-  const revokes = history.getEvents("revoke");
   for (const delegations of history.allDelegationsByName.values()) {
     for (const [index, delegation] of delegations.entries()) {
       const { name, endedHeight, state, reason } = delegation;
@@ -144,8 +141,7 @@ export function* checkReassignment(history) {
         yield ["reassigned after a revoke", delegation];
       }
       if (!delegation.reassign || !isExpired(delegation)) continue;
-      const lapseTime = history.timeline.getTime(endedHeight + RESERVATION_BLOCKS);
-      const isRevoked = revokes.some((revoke) => revoke.name === name && revoke.at < lapseTime);
+      const isRevoked = history.wasRevokeRequested(delegation, endedHeight + RESERVATION_BLOCKS);
       const hasUsedRetries = history.hasUsedRetries(delegation);
       if (!(delay <= RESERVATION_BLOCKS) && !isRevoked && !hasUsedRetries) {
         yield [`no successor within ${RESERVATION_BLOCKS} blocks`, delegation];

@@ -7,7 +7,7 @@ import {
   listTransferRules,
   MARK_COUNT,
 } from "./table.js";
-import { RECOVERY_TERMS } from "./names.js";
+import { recordRevoke, RECOVERY_TERMS } from "./names.js";
 import { createRandom, ignoreRefusal, sleep, waitUntil } from "./support.js";
 
 const MODES = [
@@ -146,9 +146,12 @@ class Match {
     for (let tick = 0; tick < tickCount && !this.context.isStopping; tick++) {
       if (tick === 15) joining = this.#addSecondWriter(first).catch(ignoreRefusal);
       if (tick === 30 && this.ending === "revoke_then_finish") {
-        this.recordEvent("revoke", { name: this.name });
         const resumeMatch = () => first.handle.resume();
-        this.#pending.push(first.handle.revoke().then(resumeMatch).catch(ignoreRefusal));
+        this.#pending.push(
+          recordRevoke(this.context, this.name, first.handle, () => first.handle.revoke())
+            .then(resumeMatch)
+            .catch(ignoreRefusal),
+        );
       }
       if (tick % 20 === 10) this.#pending.push(this.#readState(first).catch(ignoreRefusal));
       for (const writer of this.#writers) this.#pending.push(this.#submit(writer, "apply"));
@@ -223,9 +226,10 @@ class Match {
       if (info.end) {
         await writeDirectly(this.context, this.table, this.random);
       } else if (this.ending !== "time_out") {
-        this.recordEvent("revoke", { name: this.name });
         const handle = await client.attach(this.name, { slot: null });
-        await handle.abandon().finally(() => handle.close());
+        await recordRevoke(this.context, this.name, handle, () => handle.abandon()).finally(() =>
+          handle.close(),
+        );
       }
       await sleep(300);
     });

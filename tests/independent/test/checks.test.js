@@ -442,6 +442,16 @@ const ALTERATIONS = [
   ["joins", "a charge of 0 ", (e) => (e.escrowOutcome.outcome = "abandoned")],
   ["joins", "a charge of 0 ", (e) => (e.joined.codes = ["delegated"])],
   ["joins", "a charge of 13", (e) => (e.overtaken.codes = ["outcome_unknown", "already_added"])],
+  ["joins", "a charge of 0 ", (e) => (e.joined.codes = ["outcome_unknown"])],
+  [
+    "joins",
+    "a charge of 13",
+    (e) => {
+      e.overtaken.codes = ["outcome_unknown"];
+      e.finalKeys = { type: "final_keys", at: 9000, name: e.overtaken.name, keys: ["e/seat/2"] };
+    },
+  ],
+  ["payments", "expected the amount", (e) => (e.join.code = "outcome_unknown")],
   ["temporary records", "a total", (e) => (e.finalEscrow.amounts.treasury -= JOIN_FEE)],
   ["temporary records", "until the outcome", (e) => (e.liveEscrow.height = 6)],
   ["temporary records", "until the outcome", (e) => (e.finalEscrow.height = 5)],
@@ -542,6 +552,25 @@ test("only a revoke of the reverted delegation excuses a missing replay", () => 
   for (const at of [100, 8001]) {
     events.revoke.at = at;
     assert.match(checkEvents(events)["P1 replay"].join(), /not replayed/);
+  }
+});
+
+test("a revoke excuses only the revert of a delegation that it can name", () => {
+  for (const [event, expectedCount] of [
+    [{ type: "revoke", at: 1200 }, 0],
+    [{ type: "revoke", at: 100 }, 1],
+    [{ type: "revoke", at: 8001 }, 1],
+    [{ type: "revoke_result", start: 100, at: 1200, delegation: 1 }, 0],
+    [{ type: "revoke_result", start: 100, at: 1200, delegation: 0 }, 1],
+  ]) {
+    const events = createHistory();
+    [events.first.reason, events.fault.action] = ["revoked", "cut_from_leader"];
+    events.revoke = { ...event, name: NAME };
+    assert.equal(
+      checkEvents(events)["P5 healthy reverts"].length,
+      expectedCount,
+      JSON.stringify(event),
+    );
   }
 });
 
