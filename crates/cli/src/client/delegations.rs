@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::output::{Result, format_outcome, format_rows, format_table, format_variant};
 use super::records::{PAYMENT_NAMES, parse_payments};
+use super::replacement::resume_with_change;
 use super::{Context, NoArguments};
 
 #[derive(Args)]
@@ -225,8 +226,8 @@ pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArgume
     let placement = arguments.placement.into();
     let change =
         leasehold_protocol::ProgramChange { hash: arguments.program, fuel_limit: arguments.fuel };
-    let successor = context.client.resume_with_program(arguments.number, placement, change).await?;
-    print_result(context, successor.number).await
+    let successor = resume_with_change(context, arguments.number, placement, change).await?;
+    print_result(context, successor).await
 }
 
 pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArguments) -> Result {

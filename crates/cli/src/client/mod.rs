@@ -8,6 +8,7 @@ mod output;
 mod programs;
 mod quotas;
 mod records;
+mod replacement;
 mod status;
 mod tokens;
 mod writer;
