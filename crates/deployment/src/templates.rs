@@ -42,9 +42,9 @@ impl Service<'_> {
         let (Self { name, chain_id, .. }, user) = (self, self.get_user_name());
         let (subcommand, stop_timeout, restart_delay) = match self.core_count {
             // A drain waits through a ledger outage, and killing it rolls its delegations back. So
-            // the timeout is long, and serves only to end a process that hangs.
+            // it has no timeout, and `manage kill` ends a process that hangs.
             // After a crash, its records stay locked until it runs again.
-            Some(core_count) => (format!("executor --per-core {core_count}"), "900", "100ms"),
+            Some(core_count) => (format!("executor --per-core {core_count}"), "infinity", "100ms"),
             None => ("ledger".to_owned(), "120", "1"),
         };
         format!(

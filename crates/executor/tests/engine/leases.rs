@@ -88,6 +88,20 @@ fn suspends_during_a_ledger_outage_and_continues_without_a_rollback() {
 }
 
 #[test]
+fn ends_an_idle_drain_only_once_the_ledger_knows_of_it() {
+    let mut fixture = Fixture::new();
+    fixture.is_partitioned = true;
+    fixture.advance_time(Duration::from_secs(30));
+    fixture.engine.start_drain();
+    fixture.advance_time(Duration::from_secs(30));
+    assert!(!fixture.engine.is_drained());
+    fixture.is_partitioned = false;
+    fixture.elect_leader(0);
+    fixture.run_blocks(6);
+    assert!(fixture.engine.is_drained());
+}
+
+#[test]
 fn keeps_applying_across_an_election() {
     let (mut fixture, assignment, mut writer) = start_match();
     fixture.run_blocks(RENEWAL_BLOCKS - 1);

@@ -40,16 +40,12 @@ struct Silence {
 pub struct LeaseHistory {
     delegation_count: u64,
     active_delegations: BTreeSet<DelegationNumber>,
-    /// The delegations for which a client received `applied`.
-    applied_delegations: BTreeSet<DelegationNumber>,
     reserved_delegations: BTreeSet<DelegationNumber>,
     end_times: BTreeMap<DelegationNumber, Time>,
     /// The leases that an executor learned of.
     held_leases: BTreeSet<LeaseId>,
     /// The last height at which each executor had a fault, by name.
     fault_heights: BTreeMap<String, Height>,
-    /// The leases whose executor exited after a drain of which it could not tell the ledger.
-    suspended_exits: BTreeSet<LeaseId>,
     silences: BTreeMap<LeaseId, Silence>,
 }
 
@@ -98,12 +94,6 @@ impl Checker {
                     || end.height >= revoke_height + ttl_blocks,
                 "P2: delegation {number} reverts before its executor's self-fence"
             );
-        } else if end.is_reverted && self.is_received_after_exit(delegation) {
-            assert!(
-                !self.leases.applied_delegations.contains(&number),
-                "P5: a drain of {} reverts delegation {number}, which applied a transaction",
-                delegation.executor
-            );
         } else if end.is_reverted {
             let is_held = self.leases.held_leases.contains(&lease);
             let delay_blocks = max_delay_blocks + REGISTER_VALIDITY_BLOCKS * u64::from(!is_held);
@@ -136,15 +126,6 @@ impl Checker {
         self.leases.fault_heights.insert(get_executor_name(executor), self.get_height());
     }
 
-    pub fn record_drain_exit(&mut self, lease: LeaseId, is_suspended: bool) {
-        self.leases.suspended_exits.extend(is_suspended.then_some(lease));
-    }
-
-    /// The ledger may still place delegations on a lease that it does not know to be draining.
-    fn is_received_after_exit(&self, delegation: &DelegationInfo) -> bool {
-        self.leases.suspended_exits.contains(&delegation.assignment.lease)
-    }
-
     /// Called when an executor has applied a transaction under `lease`.
     pub fn check_lease_is_live(&self, lease: Option<LeaseId>) {
         let has_ended = lease.is_some_and(|lease| self.get_state().has_lease_ended(lease));
@@ -153,7 +134,6 @@ impl Checker {
 
     /// Called when a client is told that a transaction was applied.
     pub fn check_applied(&mut self, delegation: DelegationNumber, send_time: Time) {
-        self.leases.applied_delegations.insert(delegation);
         assert!(
             self.leases.end_times.get(&delegation).is_none_or(|end_time| send_time <= *end_time),
             "P2: a transaction is applied that was sent after delegation {delegation} ended"

@@ -180,9 +180,6 @@ impl Faults {
                 last.end_time = last.end_time.max(now);
             }
             if process.is_running() && node.engine.is_drained() {
-                if let Some(lease) = node.engine.get_lease_id() {
-                    checker.record_drain_exit(lease, node.is_suspended);
-                }
                 world.context.increment_counter("executor.drained");
                 world.stop_process(index);
                 world.start_process(index);

@@ -115,7 +115,7 @@ impl LeaseKeeper {
     pub fn is_drained(&self) -> bool {
         self.is_draining
             && !self.registration.is_pending()
-            && self.lease.as_ref().is_none_or(|l| l.is_drain_committed || l.was_suspended)
+            && self.lease.as_ref().is_none_or(|lease| lease.is_drain_committed)
     }
 
     /// `has_plan` says that a credit is about to be spent.
