@@ -187,18 +187,18 @@ test("measures ages without the viewer's clock", async () => {
 });
 
 test("limits the lock of a revoked match to one lease TTL", async () => {
-  const game = await client.delegate("revoked", { keys: ["revoked"] });
+  const game = await client.delegate("recalled", { keys: ["recalled"] });
   const viewer = await openPage(cluster.nodes[0].http);
   await viewer.route(`**/v1/delegations/${game.number}?*`, async (route) => {
     const delegation = await (await route.fetch()).json();
     await route.fulfill({ json: { ...delegation, revoke_height: delegation.height } });
   });
-  await viewer.lookUp("record", "revoked");
+  await viewer.lookUp("record", "recalled");
   await viewer.waitForText("#lookup-result p", /was revoked, .* in 6 s at the latest/);
   await viewer.unrouteAll({ behavior: "ignoreErrors" });
   await viewer.close();
   await game.revoke();
-  await page.lookUp("record", "revoked");
+  await page.lookUp("record", "recalled");
   await page.waitForText("#lookup-result p", "a write abandons that match");
 });
 

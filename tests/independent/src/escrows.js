@@ -9,7 +9,7 @@
  * | `temporary/unit/N` | Not a balance |
  */
 import { Transaction } from "@leasehold/client";
-import { endName, RECOVERY_TERMS, recordFinalKeys, startName } from "./names.js";
+import { endName, RECOVERY_TERMS, startName, trackFinalKeys } from "./names.js";
 import { createRandom, fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { INITIAL_BALANCE, KEY_PREFIX } from "./table.js";
 
@@ -85,17 +85,18 @@ async function runEscrow(context, escrow) {
   };
   const runMatch = async () => {
     const handle = await startName(client, name, {
-      ...{ keys: [boardKey], autoResume: true, ...random.pick(RECOVERY_TERMS) },
+      ...{ keys: [boardKey], autoResume: true, subscribe: true, ...random.pick(RECOVERY_TERMS) },
       durationMs: ending === "time_out" ? 4800 : 600000,
       temporary: [`${prefix}temporary/`],
       remainders: [{ prefix: `${prefix}temporary/pot/`, target: treasuryKey }],
       transaction: new Transaction().transfer(treasuryKey, `${prefix}temporary/pot/0`, 1000),
       fees: [createFee(prefix, 0)],
     });
+    const recordFinalKeys = handle && trackFinalKeys(context, name, handle);
     const pending = handle ? await playEscrow(context, escrow, handle) : [];
     await endName(context, name, boardKey);
-    if (handle) await recordFinalKeys(context, name);
     await Promise.all(pending);
+    await recordFinalKeys?.();
     handle?.close();
   };
   await Promise.all([runMatch().finally(() => (hasEnded = true)), readEscrow()]);

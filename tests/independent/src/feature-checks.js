@@ -46,7 +46,8 @@ function calculateAmounts(history, { records, matches }) {
       const isOvertaken =
         outcome === "finished" &&
         (code === "join_refunded" ||
-          (code === "outcome_unknown" && !history.hasFinalKey(name, stakeKey)));
+          (code === "outcome_unknown" &&
+            !(history.hasFinalKey(name, stakeKey) ?? records[stakeKey]?.value !== 0)));
       if (records[stakeKey] && !isRefunded && !isOvertaken) {
         moveAmount(`wallet/${player}`, stakeKey, STAKE);
       }

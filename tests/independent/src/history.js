@@ -133,11 +133,10 @@ export class History {
     return reason === "revoked" && this.wasRevokeRequested(delegation, endedHeight);
   }
 
-  /** Whether the last delegation of `name` ended with `key`, which shows that a join was taken. */
+  /** Whether `name` ended with `key`, which shows that its join was taken, or null if that is unknown. */
   hasFinalKey(name, key) {
-    return this.getEvents("final_keys").some(
-      (event) => event.name === name && event.keys.some((it) => it.endsWith(`/${key}`)),
-    );
+    const { keys = [] } = this.getEvents("final_keys").find((event) => event.name === name) ?? {};
+    return keys && keys.some((finalKey) => finalKey.endsWith(`/${key}`));
   }
 
   /** Whether `delegation` is at least the third consecutive successor whose lease expired. */

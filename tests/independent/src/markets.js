@@ -11,7 +11,7 @@
  * | `arena/M/item/P`, `arena/M/tip/P` | P's item while it is in play; what P paid when it left |
  */
 import { Transaction } from "@leasehold/client";
-import { endName, RECOVERY_TERMS, recordFinalKeys, startName } from "./names.js";
+import { endName, RECOVERY_TERMS, startName, trackFinalKeys } from "./names.js";
 import { createRandom, fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { INITIAL_BALANCE, KEY_PREFIX } from "./table.js";
 
@@ -46,17 +46,18 @@ class MarketMatch {
     const { context, name, match, winner, fees, poolKey } = this;
     context.recordEvent("market_match", { market: this.market.id, name, match, winner, fees });
     const handle = await startName(context.client, name, {
-      ...{ keys: [poolKey], prefixes: [this.#getArenaKey("")], autoResume: true },
+      ...{ keys: [poolKey], prefixes: [this.#getArenaKey("")], autoResume: true, subscribe: true },
       ...this.random.pick(RECOVERY_TERMS),
       durationMs: this.ending === "time_out" ? 6000 : 600000,
       fees: fees.map(({ player, amount }) => ({
         ...{ source: this.#getKey("wallet", player), target: poolKey, amount },
       })),
     });
+    const recordFinalKeys = handle && trackFinalKeys(context, name, handle);
     if (handle) await this.#play(handle);
     await endName(context, name, poolKey);
-    if (handle) await recordFinalKeys(context, name);
     await Promise.all(this.#pending);
+    await recordFinalKeys?.();
     handle?.close();
   }
 

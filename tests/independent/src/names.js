@@ -1,6 +1,6 @@
 /** The start and the end of a name, for the workloads that do not test those themselves. */
 import { Transaction } from "@leasehold/client";
-import { fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
+import { ignoreRefusal, sleep, waitUntil } from "./support.js";
 
 /** The ways to recover from an executor's failure that the ledger offers. */
 export const RECOVERY_TERMS = [
@@ -34,15 +34,22 @@ export async function recordRevoke({ recordEvent }, name, handle, revoke) {
   );
 }
 
-/** Records the keys with which `name` ended. They decide a join whose outcome is unknown. */
-export async function recordFinalKeys({ client, cluster, recordEvent }, name) {
-  let attemptCount = 0;
-  const { keys } = await waitUntil(`the keys of ${name}`, 180000, async () => {
-    const { number } = (await client.getDelegation(name)).assignment;
-    const { http } = cluster.ledgerNodes[attemptCount++ % cluster.ledgerNodes.length];
-    return fetchJson(`${http}/v1/delegations/${number}`, 2000);
+/**
+ * Returns a function that records the last keys of the subscribed `handle`, once its name has ended.
+ * They decide a join whose outcome is unknown, and are null if the handle reported missed updates.
+ */
+export function trackFinalKeys({ recordEvent }, name, handle) {
+  let isCurrent = true;
+  handle.addListener((event) => {
+    if (event.type === "updates_dropped") isCurrent = false;
+    else if ("state" in event) isCurrent = true;
   });
-  recordEvent("final_keys", { name, keys });
+  return async () => {
+    await waitUntil(`the close of ${name}`, 180000, () =>
+      Promise.race([handle.closed, sleep(1000)]),
+    );
+    recordEvent("final_keys", { name, keys: isCurrent ? [...handle.state.keys] : null });
+  };
 }
 
 /** Abandons `name` unless it has an outcome. `integerKey` is one of its keys, with 8 bytes or more. */

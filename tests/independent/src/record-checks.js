@@ -70,9 +70,9 @@ function listAllowedCharges(history, { name, player, codes }) {
   if (codes.includes("ok")) return [JOIN_FEE];
   if (codes.includes("join_refunded")) return [0];
   if (codes.includes("already_added")) return [JOIN_FEE];
-  return codes.includes("outcome_unknown") && history.hasFinalKey(name, `seat/${player}`)
-    ? [JOIN_FEE]
-    : [0];
+  if (!codes.includes("outcome_unknown")) return [0];
+  const isTaken = history.hasFinalKey(name, `seat/${player}`);
+  return isTaken === null ? [0, JOIN_FEE] : [isTaken ? JOIN_FEE : 0];
 }
 
 export function* checkJoins(history) {
