@@ -76,7 +76,7 @@ pub struct Checker {
     /// Overdue results that a later event explained. Any makes the run invalid.
     pub late_explanation_count: u64,
     /// Overdue results that were undetermined or beyond the limit, mismatches on the records of
-    /// an undecided delegation, and results of a program with too many possible states. Any makes the run invalid.
+    /// an undecided delegation, and the programs' matches whose state stayed unknown. Any makes the run invalid.
     pub unjudged_count: u64,
 }
 
@@ -180,7 +180,7 @@ impl Checker {
         for (at, check) in std::mem::take(&mut self.overdue_checks) {
             match self.compare_with_model(at, &check) {
                 Ok(()) => self.late_explanation_count += 1,
-                Err((_, CheckFailure::Undetermined | CheckFailure::Unjudged)) => {
+                Err((_, CheckFailure::Undetermined | CheckFailure::TooManyStates)) => {
                     self.unjudged_count += 1
                 }
                 Err((_, CheckFailure::Definite(kind, problem))) => {
@@ -190,6 +190,9 @@ impl Checker {
                     self.report_mismatch(at, &check, kind, &problem)
                 }
             }
+        }
+        for lineage in self.lineages.values_mut().filter(|lineage| lineage.log.has_program()) {
+            self.unjudged_count += u64::from(lineage.has_unknown_state(&mut self.tick));
         }
     }
 
@@ -306,7 +309,7 @@ impl Checker {
             (CheckFailure::Definite(kind, problem), _) => {
                 self.report_violation(at, &check, kind, &problem)
             }
-            (CheckFailure::Unjudged, _) => self.unjudged_count += 1,
+            (CheckFailure::TooManyStates, _) => self.undetermined_count += 1,
             (_, Attempt::Early) => self.deferred_checks.push_back((at, check)),
             (CheckFailure::Undetermined, _) => self.undetermined_count += 1,
             (CheckFailure::Mismatch(_), Attempt::AtTimeout) => self.keep_overdue_check(at, check),
@@ -348,7 +351,7 @@ impl Checker {
                 let position = Position::at_delegation_start(grant.height);
                 (grant.records.iter().try_for_each(|&record| self.check_free(record, position)))
                     .inspect_err(|_| kind = ViolationKind::SecondWriter)
-                    .and_then(|()| self.check_grant_values(grant, position))
+                    .and_then(|()| self.check_grant_values(at, grant, position))
             }
             Check::Write { record, position } => self.check_free(*record, *position),
             Check::Snapshot { lineage, sequence, values } => {
@@ -375,6 +378,7 @@ impl Checker {
 
     fn check_grant_values(
         &mut self,
+        at: Nanos,
         grant: &Grant,
         position: Position,
     ) -> Result<(), CheckFailure> {
@@ -382,7 +386,7 @@ impl Checker {
             return self.check_snapshot(grant.lineage, grant.sequence, &grant.values);
         }
         let locks = vec![None; grant.records.len()];
-        self.check_values(position, 0, &grant.records, &grant.values, &locks).map(drop)
+        self.check_values(position, (0, at), &grant.records, &grant.values, &locks).map(drop)
     }
 
     /// Returns the possible values of free records, or `None` if one of them is not determined.
@@ -435,8 +439,13 @@ impl Checker {
 
     fn check_read(&mut self, at: Nanos, read: &Read) -> Result<(), CheckFailure> {
         let position = Position::after_block(read.height);
-        let sequences =
-            self.check_values(position, read.started_at, &read.records, &read.values, &read.locks)?;
+        let sequences = self.check_values(
+            position,
+            (read.started_at, at),
+            &read.records,
+            &read.values,
+            &read.locks,
+        )?;
         let mut oldest_missing: Option<(Nanos, LineageId)> = None;
         for (id, sequence) in sequences {
             let Some(lineage) = self.lineages.get_mut(&id) else { continue };
@@ -462,7 +471,7 @@ impl Checker {
     fn check_values(
         &mut self,
         position: Position,
-        started_at: Nanos,
+        (started_at, at): (Nanos, Nanos),
         records: &[RecordId],
         values: &Values,
         locks: &[Option<crate::Lock>],
@@ -506,7 +515,7 @@ impl Checker {
             let lineage = self.lineages.get_mut(&id).ok_or(CheckFailure::Undetermined)?;
             let sequence = lineage.resolve_lock(position.height, lock)?;
             lineage.check_freshness(sequence, started_at)?;
-            lineage.check_state(sequence, &mut self.tick, |state| {
+            let result = lineage.check_state(sequence, &mut self.tick, |state| {
                 group.iter().try_for_each(|&(_, index, record_index)| {
                     let (actual, expected) = (values.get(index), state.get(record_index.into()));
                     if actual == expected {
@@ -520,7 +529,17 @@ impl Checker {
                         expected,
                     )
                 })
-            })?;
+            });
+            if matches!(result, Err(CheckFailure::TooManyStates)) {
+                let mut indexes: Vec<_> = group.iter().map(|it| (it.2, it.1)).collect();
+                indexes.sort_unstable();
+                indexes.dedup_by_key(|&mut (record_index, _)| record_index);
+                if indexes.len() == lineage.records.len() {
+                    let state = Values::new(indexes.iter().map(|&(_, index)| values.get(index)));
+                    lineage.adopt_state(sequence, state, at);
+                }
+            }
+            result?;
             sequences.push((id, sequence));
         }
         Ok(sequences)

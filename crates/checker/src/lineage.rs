@@ -50,8 +50,10 @@ impl Span {
 struct Checkpoint {
     sequence: u64,
     observed_at: Nanos,
-    /// Computed on demand. If the first checkpoint has none, no state is determined.
+    /// Computed on demand from an earlier checkpoint that has some.
     states: States,
+    /// `states` came from a read, so they cannot be computed again.
+    is_adopted: bool,
 }
 
 pub(crate) struct Lineage {
@@ -70,7 +72,12 @@ impl Lineage {
             log: TransactionLog::new(source),
             records: grant.records.as_slice().into(),
             spans: [Span::new(grant.delegation, grant.height)].into(),
-            checkpoints: vec![Checkpoint { sequence: 0, observed_at: 0, states }],
+            checkpoints: vec![Checkpoint {
+                sequence: 0,
+                observed_at: 0,
+                states,
+                is_adopted: false,
+            }],
             is_closed: false,
         }
     }
@@ -146,7 +153,8 @@ impl Lineage {
         }
         if matches!(notice, Notice::RolledBack { .. } | Notice::Rejected) {
             // A state that was computed before this notice may hold the dropped transactions.
-            self.checkpoints.iter_mut().skip(1).for_each(|checkpoint| checkpoint.states.clear());
+            let computed = self.checkpoints.iter_mut().skip(1).filter(|it| !it.is_adopted);
+            computed.for_each(|checkpoint| checkpoint.states.clear());
         }
         let Transactions { writer, numbers, .. } = transactions;
         self.log.handle_notice((*writer).into(), numbers.clone(), notice, at, observer).map_err(
@@ -181,9 +189,10 @@ impl Lineage {
                 *observed_at = at.min(*observed_at);
             }
             Err(0) => {}
-            Err(index) => self
-                .checkpoints
-                .insert(index, Checkpoint { sequence, observed_at: at, states: States::new() }),
+            Err(index) => self.checkpoints.insert(
+                index,
+                Checkpoint { sequence, observed_at: at, states: States::new(), is_adopted: false },
+            ),
         }
     }
 
@@ -239,14 +248,13 @@ impl Lineage {
         tick: &mut Tick,
         uncached: &'a mut States,
     ) -> Result<&'a mut States, CheckFailure> {
-        if self.checkpoints[0].states.is_empty() {
-            return Err(CheckFailure::Unjudged);
+        let oldest = self.checkpoints[0].sequence;
+        if sequence < oldest {
+            return Err(CheckFailure::Mismatch(format!("sequence {sequence} precedes {oldest}")));
         }
         let is_base = |c: &Checkpoint| c.sequence <= sequence && !c.states.is_empty();
-        let Some(base_index) = self.checkpoints.iter().rposition(is_base) else {
-            let oldest = self.checkpoints[0].sequence;
-            return Err(CheckFailure::Mismatch(format!("sequence {sequence} precedes {oldest}")));
-        };
+        let base_index =
+            self.checkpoints.iter().rposition(is_base).ok_or(CheckFailure::TooManyStates)?;
         let base = &self.checkpoints[base_index];
         if base.sequence == sequence {
             return Ok(&mut self.checkpoints[base_index].states);
@@ -275,6 +283,27 @@ impl Lineage {
         }
         states.retain(|state| compare(state).is_ok());
         Ok(())
+    }
+
+    /// Makes `state`, which a read showed at `sequence`, the base of the later states, unless an
+    /// input may lie on either side of it.
+    pub fn adopt_state(&mut self, sequence: u64, state: Values, at: Nanos) {
+        if self.log.is_prefix_known(sequence) {
+            self.observe_checkpoint(sequence, at);
+            if let Ok(index) = self.find_checkpoint(sequence) {
+                let checkpoint = &mut self.checkpoints[index];
+                (checkpoint.states, checkpoint.is_adopted) = ([state].into(), true);
+            }
+        }
+    }
+
+    /// Whether the state is unknown from some sequence up to the last observed checkpoint.
+    pub fn has_unknown_state(&mut self, tick: &mut Tick) -> bool {
+        let sequence = self.checkpoints.last().map_or(0, |checkpoint| checkpoint.sequence);
+        matches!(
+            self.compute_states(sequence, tick, &mut States::new()),
+            Err(CheckFailure::TooManyStates)
+        )
     }
 
     /// Forgets the checkpoints that no read which began at or after `watermark` may return.

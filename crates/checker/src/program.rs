@@ -12,7 +12,7 @@ use crate::violation::CheckFailure;
 use crate::{Tick, TickSource, Values};
 
 /// Bounds the search for the sequences of inputs whose acks were lost.
-pub(crate) const MAX_STATE_COUNT: usize = 4096;
+pub(crate) const MAX_STATE_COUNT: usize = 64;
 
 /// The values that a lineage may have at one sequence. Only a program can have several.
 pub(crate) type States = SmallVec<[Values; 1]>;
@@ -38,7 +38,7 @@ pub(crate) fn run_program(
     let (mut exact, inexact): (Vec<_>, Vec<_>) =
         inputs.into_iter().partition(|input| input.sequences.start() == input.sequences.end());
     if inexact.len() > u64::BITS as usize {
-        return Err(CheckFailure::Unjudged);
+        return Err(CheckFailure::TooManyStates);
     }
     exact.sort_unstable_by_key(|input| *input.sequences.start());
     let mut exact = exact.iter().peekable();
@@ -68,7 +68,7 @@ pub(crate) fn run_program(
             iterate_pending(mask).all(|(_, input)| *input.sequences.end() > sequence)
         });
         if candidates.len() > MAX_STATE_COUNT {
-            return Err(CheckFailure::Unjudged);
+            return Err(CheckFailure::TooManyStates);
         }
     }
     if candidates.is_empty() || exact.peek().is_some() {

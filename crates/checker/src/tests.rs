@@ -684,8 +684,22 @@ fn detects_a_committed_input_without_an_ack_that_was_never_applied() {
 }
 
 #[test]
-fn counts_a_program_with_too_many_possible_orders_as_unjudged() {
-    let (mut fixture, sequence) = create_program_with_lost_acks(20);
-    fixture.read(sequence, true);
+fn continues_from_a_whole_read_after_too_many_possible_orders() {
+    for is_corrupt in [false, true] {
+        let (mut fixture, sequence) = create_program_with_lost_acks(20);
+        fixture.read(sequence, true);
+        assert_eq!(std::mem::take(&mut fixture.checker.undetermined_count), 1);
+        fixture.advance_watermark();
+        fixture.apply_timer_ticks(1);
+        fixture.states[sequence as usize + 1][4][0] ^= u8::from(is_corrupt);
+        fixture.read(sequence + 1, true);
+        let checker = fixture.expect_violations(if is_corrupt { &[WrongRead] } else { &[] });
+        assert_eq!(checker.unjudged_count, 0);
+    }
+}
+
+#[test]
+fn counts_a_program_whose_state_stays_unknown_as_unjudged() {
+    let (fixture, _) = create_program_with_lost_acks(20);
     assert_eq!(fixture.expect_violations(&[]).unjudged_count, 1);
 }

@@ -345,6 +345,11 @@ impl TransactionLog {
         run_program(&self.source, inputs, (base, target), states, tick).map(|()| is_base)
     }
 
+    /// Whether the history says which of a program's inputs are among the first `sequence`.
+    pub fn is_prefix_known(&self, sequence: u64) -> bool {
+        self.list_inputs(sequence, sequence).is_some_and(|inputs| inputs.is_empty())
+    }
+
     /// Returns false if the history does not name exactly `target - base` transactions. Writers
     /// update disjoint records, so their order is irrelevant.
     fn apply_updates(&self, base: u64, target: u64, state: &mut Values, tick: &mut Tick) -> bool {

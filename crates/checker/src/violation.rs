@@ -76,6 +76,6 @@ pub(crate) enum CheckFailure {
     Mismatch(String),
     /// Acks were lost, so the history does not say which transactions the checkpoint holds.
     Undetermined,
-    /// The history allows too many states to compare, at this checkpoint and all later ones.
-    Unjudged,
+    /// The history allows too many states to compare, until a read shows a whole checkpoint.
+    TooManyStates,
 }

@@ -95,6 +95,8 @@ pub struct Writer {
     pub submitted_count: u64,
     /// The transactions that were acknowledged, rejected or rolled back.
     pub answered_count: u64,
+    /// The last transaction whose ack was lost, until it has committed, or 0.
+    pub lost_ack_number: u64,
     /// The delegation on which the handle has a channel, or 0.
     pub open_delegation: u64,
     /// The sequence of the last snapshot or update.

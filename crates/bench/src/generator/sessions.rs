@@ -297,6 +297,9 @@ impl Generator<'_> {
             } => {
                 let last = first + u64::from(count) - 1;
                 writer.answered_count = writer.answered_count.max(last);
+                if !is_sequence_exact {
+                    writer.lost_ack_number = last;
+                }
                 let first_sequence =
                     is_sequence_exact.then(|| last_sequence + 1 - u64::from(count));
                 let waiting_since = game.waiting_since.take();
@@ -324,6 +327,14 @@ impl Generator<'_> {
             client::Event::Committed { through, checkpoint } => {
                 let (sequence, height) = (checkpoint.sequence, checkpoint.height);
                 let transactions = to_transactions(1, through);
+                let is_ack_lost = (1..=through).contains(&writer.lost_ack_number)
+                    || through > writer.answered_count;
+                if writer.lost_ack_number <= through {
+                    writer.lost_ack_number = 0;
+                }
+                if is_ack_lost && session.source.client.has_program() {
+                    self.read_whole_match(id);
+                }
                 self.record_session_event(
                     id,
                     Event::Committed { transactions, sequence: sequence.0, height: height.0 },

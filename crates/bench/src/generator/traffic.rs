@@ -251,18 +251,41 @@ impl<'a> Generator<'a> {
                 (vec![target.records[index]], keys)
             };
         let client = target.owner.as_ref().unwrap_or(&self.client).clone();
+        self.start_read(client, records, keys, Some(scheduled_at));
+    }
+
+    /// Shows the checker a program's state, which it may be unable to compute after a lost ack.
+    pub(super) fn read_whole_match(&mut self, id: MatchId) {
+        let Some(game) = self.matches.get(&id) else { return };
+        let Some(session) = &game.session else { return };
+        let key = self.run.environment.signers.get_owner(game.group, id + u64::from(self.shard));
+        let (records, keys) = (session.records.to_vec(), session.keys.clone());
+        self.start_read(self.client.with_key(key.clone()), records, keys, None);
+    }
+
+    /// A read without `scheduled_at` is not timed.
+    fn start_read(
+        &mut self,
+        client: Client,
+        records: Vec<RecordId>,
+        keys: KeyList,
+        scheduled_at: Option<Nanos>,
+    ) {
         let node = (self.traffic.next_node + 1) % self.traffic.node_count;
         self.traffic.next_node = node;
-        self.traffic.begin_request(scheduled_at);
         let started_at = self.now;
+        let begun_at = scheduled_at.unwrap_or(started_at);
+        self.traffic.begin_request(begun_at);
         // On one machine the leader has no link to saturate, and its answers are checked too.
         let is_local = self.run.plan.scenario.cluster.machine_count == 1;
         let choice = if is_local { NodeChoice::Preferred(node) } else { NodeChoice::Any };
         let options = ReadOptions { node: choice, ..ReadOptions::default() };
         let request = async move { client.read_with_options(keys, options).await };
         self.start_request(request, move |this, result| {
-            this.traffic.end_request(scheduled_at);
-            this.record_completion(RequestKind::Read, scheduled_at, result.is_ok());
+            this.traffic.end_request(begun_at);
+            if let Some(scheduled_at) = scheduled_at {
+                this.record_completion(RequestKind::Read, scheduled_at, result.is_ok());
+            }
             match result {
                 // Another owner's match has taken a record of one that ended.
                 Ok(answer) if answer.iter().any(|record| record.is_private) => {

@@ -6,7 +6,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use leasehold_client::Error::Refused;
 use leasehold_protocol::Error::NotResumable;
 use leasehold_protocol::{
-    Continuation, End, DelegationNumber, EndReason, Placement, ProgramChange,
+    Continuation, DelegationNumber, End, EndReason, Placement, ProgramChange,
 };
 
 use super::Context;
