@@ -9,6 +9,7 @@ mod certificates;
 mod constraints;
 mod generator;
 mod host_list;
+mod last_principals;
 mod principal_log;
 mod principals;
 mod templates;
@@ -22,6 +23,7 @@ pub use authority::{RotationStep, advance_authority_rotation};
 pub use certificates::CertificateAuthority;
 use generator::Generator;
 pub use host_list::{HostList, format_ledger_name};
+pub use last_principals::{PrincipalCopies, load_principal_copies};
 use leasehold_config::{
     CONFIG_VERSION, GenesisFile, HashedFile, LastPrincipals, PUBLIC_FILE_MODE, write_durable_file,
 };
@@ -31,8 +33,6 @@ pub use principals::diff_principals;
 
 const GENESIS_FILE: &str = "genesis.toml";
 const SIGNING_KEY_FILE: &str = "signing.key";
-/// Has the ledger nodes' `LastPrincipals`, which `manage` copies when it stops or kills one.
-const LAST_PRINCIPALS_DIRECTORY: &str = "last-principals";
 /// Exists until the first keys and the genesis file are complete. No node can have used them.
 const INCOMPLETE_MARKER: &str = "incomplete";
 
@@ -92,13 +92,14 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
 /// the grants that would add the rest of the deployment's rights.
 ///
 /// The deployment's rights are those of the host list with the keys in their files, after every
-/// recorded edit. If the backup's principal lacks one, or that of a node's later state does, it may
+/// recorded edit. If the backup's principal lacks one, or that of `last` does, it may
 /// have been withdrawn without a record. So it counts only if the ledger granted it after that state,
 /// or if `trusted_names` has its holder.
 pub fn list_restored_principals(
     hosts: &HostList,
     directory: &Path,
     (height, backup_principals): (Height, &[Principal]),
+    last: Option<&LastPrincipals>,
     trusted_names: &[String],
 ) -> Result<(Vec<Principal>, Vec<PrincipalEdit>)> {
     let genesis = open_deployment(hosts, directory)?;
@@ -113,8 +114,8 @@ pub fn list_restored_principals(
             directory.display()
         );
     }
-    let last = load_last_principals(directory)?.filter(|last| last.height > height);
-    let last = last.as_ref().map(|last| (last.height, &last.principals[..]));
+    let last =
+        last.filter(|last| last.height > height).map(|last| (last.height, &last.principals[..]));
     let withdrawn = log.list_withdrawn_rights();
     let mut restored = current.clone();
     for principal in restored.iter_mut().filter(|it| !trusted_names.contains(&it.name)) {
@@ -133,20 +134,6 @@ pub fn list_restored_principals(
     }
     let omitted_grants = diff_principals(&restored, &current);
     Ok((restored, omitted_grants))
-}
-
-/// Returns the latest copy. Heights increase across restores, so it is that of the latest chain.
-pub fn load_last_principals(directory: &Path) -> Result<Option<LastPrincipals>> {
-    let (directory, mut copies) = (directory.join(LAST_PRINCIPALS_DIRECTORY), Vec::new());
-    if directory.try_exists()? {
-        for entry in fs::read_dir(directory)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "toml") {
-                copies.push(LastPrincipals::load(&path)?);
-            }
-        }
-    }
-    Ok(copies.into_iter().max_by_key(|copy| copy.height))
 }
 
 /// Returns that of the deployment's latest chain. A restored chain needs a greater one.

@@ -14,6 +14,7 @@ select_node() {
     unit=leasehold-$name.service
     user=$(sed -n 's/^User=//p' "$nodes/$name/$unit")
     target=/etc/leasehold/$name
+    staging=/etc/leasehold/.$name.new
     state=/var/lib/leasehold/$name-$chain_id
     # The first stop keeps systemd from restarting the unit, and the second waits for its end.
     kill_commands="systemctl stop --no-block $unit; systemctl kill --signal=KILL $unit || true;
@@ -85,7 +86,6 @@ install_node() {
     run_on_host "set -e; cd /usr/local/bin; cat >leasehold.new
         [ \"\$(cksum <leasehold.new)\" = '$(cksum <"$binary")' ]
         chmod 755 leasehold.new; sync leasehold.new; mv leasehold.new leasehold; sync ." <"$binary"
-    staging=/etc/leasehold/.$name.new
     file_count=$(find -L "$nodes/$name" -type f ! -name 'signing.*.key' | wc -l)
     # The pattern excludes the keys that a rotation has replaced. An executor of another chain is
     # killed, because it would wait forever to hand its delegations back.
@@ -147,16 +147,20 @@ is_on_chain() {
     fi
 }
 
-# A restore learns from this copy of the withdrawals after its backup.
+# A restore learns from these copies of the withdrawals after its backup. The host can run another
+# chain than this directory names, if that is an old copy or a restore was never installed.
 copy_last_principals() {
     is_ledger_node "$name" || return 0
-    copy=$deployment/last-principals/$name-$chain_id.toml
     mkdir -p "$deployment/last-principals"
-    if run_on_host "cat $state/last-principals.toml 2>/dev/null" >"$copy.new"; then
-        mv "$copy.new" "$copy"
-    else
-        rm "$copy.new"
-    fi
+    for id in $({ run_on_host "cat $target/genesis.toml" 2>/dev/null | read_setting chain_id &&
+        echo "$chain_id"; } | uniq); do
+        copy=$deployment/last-principals/$name-$id.toml
+        if run_on_host "cat /var/lib/leasehold/$name-$id/last-principals.toml" 2>/dev/null >"$copy.new"; then
+            mv "$copy.new" "$copy"
+        else
+            rm "$copy.new"
+        fi
+    done
 }
 
 # Stops a voter only while the other four are current, and an executor host only while the other
@@ -189,8 +193,10 @@ kill_node() {
 # The running node loads the pair by itself.
 copy_certificate() {
     tar -C "$nodes/$name" --mode=go= -chf - public.key public.pem | run_on_host "set -e
-        tar -C $target --no-same-owner -xf -
-        chown $user: $target/public.key $target/public.pem"
+        rm -rf $staging; mkdir -m 700 $staging; cd $staging
+        tar --no-same-owner -xf -
+        chown $user: public.key public.pem; sync public.key public.pem
+        mv public.key public.pem $target/; sync $target; rmdir $staging"
 }
 
 # Stops the node, and deletes its unit, configuration and keys. Its data directory stays.

@@ -123,9 +123,7 @@ impl Storage {
 
     /// Whether data is known to be missing. Removing the quarantine by hand does not change that.
     pub fn has_lost_data(&self) -> bool {
-        let is_log_discarded =
-            lock(&self.reader.0).is_empty() && self.quarantine.is_recovery_pending();
-        self.quarantine.is_active() || self.is_lost || is_log_discarded
+        self.quarantine.is_recovery_pending() || self.is_lost
     }
 
     /// Yields the entries after the restart point, committed or not.

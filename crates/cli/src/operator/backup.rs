@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use leasehold_config::{LedgerConfig, Profile};
 use leasehold_deployment::{
-    HostList, diff_principals, generate_deployment, list_restored_principals, load_last_principals,
-    read_generation, restore_genesis,
+    HostList, diff_principals, generate_deployment, list_restored_principals,
+    load_principal_copies, read_generation, restore_genesis,
 };
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
@@ -152,21 +152,30 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     );
     let (height, hash) = (state.get_height(), state.get_recorded_hash());
     let (cursor, backup_principals) = (state.get_last_outcome_cursor(), state.copy_principals());
+    let copies = load_principal_copies(directory, &backup_principals)?;
+    copies.errors.iter().for_each(|error| print_line!("ignoring a corrupt copy: {error}"));
+    match &copies.latest {
+        Some((path, copy)) => print_line!(
+            "a withdrawal through an SDK or a copied profile is repeated only if {}, of height {}, \
+             has it",
+            path.display(),
+            copy.height
+        ),
+        None => print_line!(
+            "`manage kill` has copied no node's last principals, so a withdrawal after the backup \
+             through an SDK or a copied profile is not repeated"
+        ),
+    }
     let (principals, omitted_grants) = list_restored_principals(
         &hosts,
         directory,
         (height, &backup_principals),
+        copies.latest.as_ref().map(|(_, copy)| copy),
         &arguments.trusted_names,
     )?;
     let heading = "these keys and permissions of the deployment may have been withdrawn, and are \
                    left out; `--trust PRINCIPAL` or these commands would add them:";
     print_principal_commands(heading, &omitted_grants);
-    if load_last_principals(directory)?.is_none() {
-        print_line!(
-            "`manage kill` has copied no node's last principals, so a withdrawal after the backup \
-             through an SDK or a copied profile is not repeated"
-        );
-    }
     // Every node will do the same, so it must not fail there.
     (state.replace_principals(&principals)).with_context(|| {
         format!("cannot restore with the principals of {}", directory.display())
