@@ -3,10 +3,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use leasehold_consensus::{AgreedDigest, Entry, Event, LogIndex, LogPosition, Term};
 use leasehold_ledger_state::{BlockPrefix, State};
-use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
+use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{Agreement, Block, Error, Height, NodeIndex, StateHash, Time};
 
 use crate::forwarding::{Forwarder, Received};
@@ -14,6 +15,9 @@ use crate::leader::{Leader, Step, confirm_upload, refuse_request};
 use crate::preview::extend_prefix;
 use crate::unpublished::{Divergence, Unpublished};
 use crate::{BlockRecord, Command, Output, PerClass, View};
+
+/// Small blocks can be slow to execute, so the log's size alone does not bound a restart's replay.
+const MAX_REPLAY_DURATION: Duration = Duration::from_secs(120);
 
 /// A snapshot that is not yet the restart point. It becomes one only after
 /// `FEED_RETENTION_BLOCKS` more blocks, so that a restarted node can serve every live lease's feed.
@@ -47,6 +51,8 @@ pub struct Sequencer {
     /// The commit index at an `Event::SnapshotDue`, until it is published.
     snapshot_due_index: Option<LogIndex>,
     snapshot: Option<PendingSnapshot>,
+    /// The execution time of the blocks after the latest snapshot.
+    replay_duration: Duration,
     /// `Event::Recovered` has occurred.
     is_log_recovered: bool,
     /// The key and the value of `inject_divergence`.
@@ -71,6 +77,7 @@ impl Sequencer {
             forwarder: Forwarder::default(),
             snapshot_due_index: None,
             snapshot: None,
+            replay_duration: Duration::ZERO,
             is_log_recovered: false,
             corruption: None,
             outputs: VecDeque::new(),
@@ -91,6 +98,11 @@ impl Sequencer {
     /// For tests: the next block that this node builds or executes finds `value` at `key`.
     pub fn inject_divergence(&mut self, key: &str, value: &[u8]) {
         self.corruption = Some((key.to_owned(), value.to_vec()));
+    }
+
+    /// Reports time that the driver has spent in building or executing a block.
+    pub fn record_execution_time(&mut self, duration: Duration) {
+        self.replay_duration += duration;
     }
 
     pub fn get_view(&self) -> &Arc<View> {
@@ -170,7 +182,7 @@ impl Sequencer {
 
     /// Follows `release_state`, with the state of a peer's snapshot.
     pub fn handle_restore(&mut self, position: LogPosition, state: State) {
-        self.unpublished = Some(Unpublished::default());
+        (self.unpublished, self.replay_duration) = (Some(Unpublished::default()), Duration::ZERO);
         self.publish(|view| view.replace_state(position, state));
     }
 
@@ -322,9 +334,12 @@ impl Sequencer {
 
     fn start_snapshot(&mut self) {
         let (position, height) = (self.view.position, self.view.get_height());
-        if self.is_view_confirmed()
-            && self.snapshot_due_index.take_if(|index| *index <= position.index).is_some()
-        {
+        // The voters differ by up to a half, so that a quorum rarely writes snapshots at once.
+        let rank = u32::from(self.view.node) % VOTER_COUNT as u32;
+        let is_due = self.snapshot_due_index.is_some_and(|index| index <= position.index)
+            || self.replay_duration >= MAX_REPLAY_DURATION * (8 + rank) / 8;
+        if is_due && self.is_view_confirmed() && self.snapshot.is_none() {
+            (self.snapshot_due_index, self.replay_duration) = (None, Duration::ZERO);
             self.snapshot = Some(PendingSnapshot { position, height, is_written: false });
             let state = Box::new(self.view.state.clone());
             self.outputs.push_back(Output::WriteSnapshot { position, state });
@@ -336,7 +351,11 @@ impl Sequencer {
         let snapshot = self.snapshot.take_if(|snapshot| {
             snapshot.is_written && snapshot.height + FEED_RETENTION_BLOCKS <= height
         });
-        self.outputs.extend(snapshot.map(|snapshot| Output::SetRestartPoint(snapshot.position)));
+        if let Some(PendingSnapshot { position, .. }) = snapshot {
+            // Consensus announces the next one for the new restart point.
+            self.snapshot_due_index = None;
+            self.outputs.push_back(Output::SetRestartPoint(position));
+        }
     }
 
     fn follow_leader(&mut self, successor: Option<NodeIndex>) {

@@ -279,8 +279,11 @@ impl SequencerThread {
     }
 
     /// Returns the end of the step.
-    fn record_step(&self, step: &'static str, start_time: Time) -> Time {
+    fn record_step(&mut self, step: &'static str, start_time: Time) -> Time {
         let now = read_clock();
+        if step != "commit" {
+            self.sequencer.record_execution_time(now - start_time);
+        }
         let histogram = self.node.0.metrics.block_steps.get_or_create(&[("step", step)]);
         histogram.observe((now - start_time).as_secs_f64());
         tracing::debug!(step, duration = ?(now - start_time), "finished a step of a block");

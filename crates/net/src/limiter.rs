@@ -73,8 +73,8 @@ pub struct ConnectionLimiter {
 struct ConnectionTable {
     connection_count: usize,
     last_id: u64,
-    /// Each host's eviction signals by permit ID. No host has an empty map.
-    hosts: HashMap<IpAddr, BTreeMap<u64, CancellationToken>>,
+    /// Each host's addresses and eviction signals by permit ID. No host has an empty map.
+    hosts: HashMap<IpAddr, BTreeMap<u64, (IpAddr, CancellationToken)>>,
 }
 
 /// Counts as one connection until it is dropped or evicted.
@@ -95,43 +95,67 @@ impl ConnectionLimiter {
     pub fn acquire_permit(&self, address: IpAddr) -> Option<ConnectionPermit> {
         let host = identify_host(address);
         let mut table = lock_table(&self.table);
-        if table.connection_count >= self.limits.max_connections
-            || (table.count_connections(host) >= self.limits.max_connections_per_host
-                && !host.is_loopback())
+        if table.connection_count >= self.limits.max_connections || self.is_host_full(&table, host)
         {
             return None;
         }
         table.connection_count += 1;
         table.last_id += 1;
         let (id, eviction) = (table.last_id, CancellationToken::new());
-        table.hosts.entry(host).or_default().insert(id, eviction.clone());
+        table.hosts.entry(host).or_default().insert(id, (address.to_canonical(), eviction.clone()));
         Some(ConnectionPermit { host, id, table: self.table.clone(), eviction })
+    }
+
+    fn is_host_full(&self, table: &ConnectionTable, host: IpAddr) -> bool {
+        table.count_connections(host) >= self.limits.max_connections_per_host && !host.is_loopback()
     }
 
     /// If the listener is full, evicts the newest connection of the host that has the most, unless
     /// that would leave it fewer than `address` then has. So the hosts that fill a listener cannot
-    /// keep out an executor or a ledger node, which need few connections.
+    /// keep out an executor or a ledger node, which need few connections. The same holds among the
+    /// addresses of one IPv6 /64, which may be a subnet with both clients and executors.
     /// Returns the ID of the evicted permit.
     pub fn make_room(&self, address: IpAddr) -> Option<u64> {
         let mut table = lock_table(&self.table);
-        if table.connection_count < self.limits.max_connections {
+        let own_host = identify_host(address);
+        let is_host_full = self.is_host_full(&table, own_host);
+        if table.connection_count < self.limits.max_connections && !is_host_full {
             return None;
         }
-        let own_count = table.count_connections(identify_host(address));
+        let own_count = table.count_connections(own_host);
         let largest = table.hosts.iter().max_by_key(|(_, connections)| connections.len());
-        if let Some((&host, connections)) = largest
-            && connections.len() > own_count + 1
-            && let Some((&id, eviction)) = connections.last_key_value()
-        {
-            eviction.cancel();
-            table.remove_connection(host, id);
-            return Some(id);
-        }
-        None
+        let (host, min_count) = match largest {
+            Some((&host, connections)) if !is_host_full && connections.len() > own_count + 1 => {
+                (host, 1)
+            }
+            _ if own_host.is_ipv6() => {
+                let connections = table.hosts.get(&own_host)?.values();
+                (own_host, connections.filter(|(other, _)| *other == address).count() + 2)
+            }
+            _ => return None,
+        };
+        let id = table.find_newest_of_busiest_address(host, min_count)?;
+        table.hosts[&host][&id].1.cancel();
+        table.remove_connection(host, id);
+        Some(id)
     }
 }
 
 impl ConnectionTable {
+    /// Returns `None` if no address of `host` has `min_count` connections.
+    fn find_newest_of_busiest_address(&self, host: IpAddr, min_count: usize) -> Option<u64> {
+        let mut counts_and_ids = HashMap::new();
+        for (&id, (address, _)) in &self.hosts[&host] {
+            let (count, newest_id) = counts_and_ids.entry(address).or_insert((0, id));
+            (*count, *newest_id) = (*count + 1, id);
+        }
+        counts_and_ids
+            .into_values()
+            .max()
+            .filter(|(count, _)| *count >= min_count)
+            .map(|(_, id)| id)
+    }
+
     fn count_connections(&self, host: IpAddr) -> usize {
         self.hosts.get(&host).map_or(0, BTreeMap::len)
     }
@@ -194,6 +218,25 @@ mod tests {
         assert!(acquire("192.0.2.2").is_none());
         drop(first);
         assert!(acquire("192.0.2.1").is_some());
+    }
+
+    #[test]
+    fn busy_address_does_not_exclude_another_of_its_ipv6_network() {
+        let limits = ListenerLimits { max_connections: 100, max_connections_per_host: 4 };
+        let limiter = ConnectionLimiter::new(limits);
+        let connect = |address: &str| {
+            let address = address.parse().unwrap();
+            (limiter.make_room(address), limiter.acquire_permit(address))
+        };
+        let clients = [(); 4].map(|()| connect("2001:db8::1").1.unwrap());
+        assert!(matches!(connect("2001:db8::1"), (None, None)));
+        let executors = [(); 2].map(|()| connect("2001:db8::2"));
+        for ((evicted_id, permit), client) in executors.iter().zip(clients.iter().rev()) {
+            assert_eq!((*evicted_id, permit.is_some()), (Some(client.get_id()), true));
+        }
+        for address in ["2001:db8::1", "2001:db8::2"] {
+            assert!(matches!(connect(address), (None, None)));
+        }
     }
 
     #[test]

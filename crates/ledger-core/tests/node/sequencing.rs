@@ -90,6 +90,19 @@ fn a_follower_executes_several_uncommitted_blocks_to_the_leaders_state() {
 }
 
 #[test]
+fn writes_one_snapshot_at_a_time_when_a_short_log_would_be_slow_to_replay() {
+    let mut node = Node::start_leading();
+    for (seconds, expected_count) in [(100, 0), (100, 1), (200, 1)] {
+        node.sequencer.record_execution_time(std::time::Duration::from_secs(seconds));
+        node.run_block();
+        assert_eq!(node.snapshots.len(), expected_count);
+    }
+    node.sequencer.handle_snapshot_written(node.snapshots[0]);
+    (0..2 * FEED_RETENTION_BLOCKS).for_each(|_| drop(node.run_block()));
+    assert_eq!((node.snapshots.len(), node.restart_points.len()), (2, 1));
+}
+
+#[test]
 fn makes_a_snapshot_the_restart_point_only_when_the_feeds_can_be_replayed() {
     let mut node = Node::start_leading();
     node.run_block();
