@@ -8,9 +8,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use leasehold_protocol::ChainId;
 
@@ -28,6 +29,8 @@ pub(super) struct SyncMark {
     chain_id: ChainId,
     /// Each request is dropped when a sync that began after it has ended.
     sync_requests: mpsc::Sender<mpsc::Sender<()>>,
+    /// The last sync took longer than `SYNC_WAIT_TIMEOUT`, so a wait would only add that time.
+    is_slow: Arc<AtomicBool>,
 }
 
 impl SyncMark {
@@ -41,16 +44,19 @@ impl SyncMark {
             result => _ = result.with_path(&path)?,
         }
         let (sync_requests, requests) = mpsc::channel();
-        let thread_file = file.try_clone()?;
+        let is_slow = Arc::new(AtomicBool::new(false));
+        let (thread_file, thread_is_slow) = (file.try_clone()?, is_slow.clone());
         thread::Builder::new().name("sync-mark".to_owned()).spawn(move || {
             while let Ok(first) = requests.recv() {
                 let _batch: Vec<_> = std::iter::once(first).chain(requests.try_iter()).collect();
+                let start_time = Instant::now();
                 if let Err(error) = thread_file.sync_data() {
                     tracing::warn!(%error, "cannot sync {SYNC_MARK_NAME}");
                 }
+                thread_is_slow.store(start_time.elapsed() > SYNC_WAIT_TIMEOUT, Ordering::Relaxed);
             }
         })?;
-        Ok(Self { file, path, chain_id, sync_requests })
+        Ok(Self { file, path, chain_id, sync_requests, is_slow })
     }
 
     /// Returns the segment number and the offset of the marked record.
@@ -75,7 +81,9 @@ impl SyncMark {
     pub fn sync_with_timeout(&self) {
         let (request, completion) = mpsc::channel();
         _ = self.sync_requests.send(request);
-        _ = completion.recv_timeout(SYNC_WAIT_TIMEOUT);
+        if !self.is_slow.load(Ordering::Relaxed) {
+            _ = completion.recv_timeout(SYNC_WAIT_TIMEOUT);
+        }
     }
 
     /// Required after the mark has moved backward, before the log grows past the earlier mark.
