@@ -4,8 +4,7 @@
 
 **Cause.** Pages are ordered by number, and a delegation that moves between two reads gets a higher one.
 
-**Fix.** The SDK keeps the last entry of each name. A client that pages over HTTP must do the same.
-The server cannot: it does not know whether the predecessor was still listed when its page was read, so skipping successors would omit names.
-An order by `origin` needs an index that the state lacks, or a scan of all the owner's delegations for each public request.
+**Fix.** The SDK keeps the last entry of each name. Over HTTP, the parameter `height` reads every page from the state of the first.
+Without it the server cannot know whether a predecessor was listed, and skipping successors would omit names.
 
-**Tests.** `studio/listing-repeats-moved-delegations`. It depends on timing. A unit test in `client/src/api/read.rs` checks the removal.
+**Tests.** `studio/listing-repeats-moved-delegations`. It depends on timing. A unit test in `client/src/api/read.rs` checks the removal, and `a_listing_of_delegations_continues_on_the_state_of_its_first_page` the height.

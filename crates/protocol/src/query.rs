@@ -18,8 +18,8 @@ pub enum Consistency {
     /// Served from the node's own state once it has this height. A height in the next minute is
     /// a long poll, and a later one is `Error::BeyondEnd`.
     MinHeight(Height),
-    /// Continues a `Query::ListRecords` on the state of its first page, which had this height. A
-    /// node that no longer has that state answers `Error::Gap`.
+    /// Continues a `Query::ListRecords` or `ListDelegations` on the state of its first page, which
+    /// had this height. A node that no longer has that state answers `Error::Gap`.
     AtHeight(Height),
 }
 

@@ -114,7 +114,10 @@ fn select_state<'a>(
 }
 
 fn complete_answer(view: &View, state: &State, answer: Answer) -> (Height, Answer) {
-    if matches!(answer, Answer::Listing { has_more: true, .. }) {
+    if matches!(
+        answer,
+        Answer::Listing { has_more: true, .. } | Answer::DelegationPage { has_more: true, .. }
+    ) {
         view.listed_states.retain_state(state, view.get_height());
     }
     (state.get_height(), answer)

@@ -88,10 +88,10 @@ impl Reads {
             }
         };
         let exact_height = matches!(consistency, Consistency::AtHeight(_)).then_some(min_height);
-        if exact_height.is_some() && !matches!(query, Query::ListRecords { .. }) {
-            return Err(Error::Invalid(
-                "only a listing of records continues at a height".to_owned(),
-            ));
+        if exact_height.is_some()
+            && !matches!(query, Query::ListRecords { .. } | Query::ListDelegations { .. })
+        {
+            return Err(Error::Invalid("only a listing continues at a height".to_owned()));
         }
         let byte_count = byte_count + token.as_ref().map_or(0, Bytes::len);
         let read = self.admit_read(now, id, Some(query), min_height, byte_count)?;

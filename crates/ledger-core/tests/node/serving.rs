@@ -131,6 +131,31 @@ fn a_listing_continues_on_the_state_of_its_first_page_until_it_is_idle() {
 }
 
 #[test]
+fn a_listing_of_delegations_continues_on_the_state_of_its_first_page() {
+    let mut node = Node::start_leading();
+    node.register_lease();
+    ["a", "b"].iter().for_each(|name| node.submit_body(ALICE, create_delegate(name)));
+    let height = node.run_block().height;
+    let owner = node.get_view().state.find_principal(&get_key(ALICE).get_public_key()).unwrap();
+    let list_numbers = |node: &mut Node, consistency, after: Option<u64>| {
+        let query = Query::ListDelegations { owner, after: after.map(DelegationNumber), limit: 1 };
+        node.send_request(BOB, LedgerRequest::Query { id: 1, consistency, query });
+        match node.take_responses(BOB).remove(0) {
+            LedgerResponse::Answer {
+                answer: Answer::DelegationPage { delegations, has_more },
+                ..
+            } => (delegations[0].assignment.number.0, has_more),
+            response => panic!("{response:?}"),
+        }
+    };
+    assert_eq!(list_numbers(&mut node, Consistency::MinHeight(height), None), (1, true));
+    node.submit_body(ALICE, create_delegate("c"));
+    (0..2 * FEED_RETENTION_BLOCKS).for_each(|_| drop(node.run_block()));
+    assert_eq!(list_numbers(&mut node, Consistency::MinHeight(height), Some(1)), (2, true));
+    assert_eq!(list_numbers(&mut node, Consistency::AtHeight(height), Some(1)), (2, false));
+}
+
+#[test]
 fn a_long_poll_ends_at_its_height_or_at_its_deadline() {
     let mut node = Node::start_leading();
     send_query(&mut node, Consistency::MinHeight(Height(100)));

@@ -8,7 +8,9 @@ use utoipa::IntoParams;
 
 use super::caller::Caller;
 use super::error::{ApiResult, Path, Query};
-use super::server::{ReadParameters, Server, Shared, check_page_length, read_answer};
+use super::server::{
+    ReadParameters, Server, Shared, check_page_length, read_answer, to_page_consistency,
+};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -20,6 +22,9 @@ pub(super) struct OwnerParameters {
     after: Option<u64>,
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<u32>,
+    /// The `height` of the first page. Without it, a match that moves between two pages appears
+    /// twice. Fails with `gap` if this node no longer has that state.
+    height: Option<u64>,
     /// Reads this node's own state, at this height or later. The default is a linearizable read.
     min_height: Option<u64>,
 }
@@ -94,11 +99,15 @@ pub(super) async fn read_delegation(
     responses((status = OK, description = "One page, by number", body = DelegationPage)))]
 pub(super) async fn list_delegations(
     server: Caller,
-    Query(OwnerParameters { owner, after, limit, min_height }): Query<OwnerParameters>,
+    Query(OwnerParameters { owner, after, limit, height, min_height }): Query<OwnerParameters>,
 ) -> ApiResult {
     let (owner, after) = (PrincipalId(owner), after.map(DelegationNumber));
     let query = protocol::Query::ListDelegations { owner, after, limit: check_page_length(limit)? };
-    read_answer!(let (height, Answer::DelegationPage { delegations, has_more }) = server, min_height.map(Height), query);
+    let (height, answer) =
+        server.run_query_at(to_page_consistency(height, min_height)?, query).await?;
+    let Answer::DelegationPage { delegations, has_more } = answer else {
+        unreachable!("the query lists delegations")
+    };
     let delegations = delegations.iter().map(Into::into).collect();
     server.respond_with(&DelegationPage { height: height.0, delegations, has_more })
 }

@@ -2,14 +2,14 @@
 
 use leasehold_api::{RecordPage, RecordsResponse, convert_records};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
-use leasehold_protocol::{self as protocol, Answer, Consistency, Error, Height, KeyList};
+use leasehold_protocol::{self as protocol, Answer, Error, Height, KeyList};
 use serde::Deserialize;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::caller::Caller;
 use super::error::{ApiResult, JsonBody, Query};
-use super::server::{ReadParameters, check_page_length, to_consistency};
+use super::server::{ReadParameters, check_page_length, to_page_consistency};
 
 /// A read of this many keys has at most 4 MiB of values.
 const MAX_SMALL_READ_KEYS: usize = 64;
@@ -159,15 +159,7 @@ pub(super) async fn list_records(
 ) -> ApiResult {
     let (prefix, limit) = (prefix.unwrap_or_default(), check_page_length(limit)?);
     let query = protocol::Query::ListRecords { prefix, after, limit };
-    let consistency = match (height.map(Height), min_height.map(Height)) {
-        (Some(_), Some(_)) => {
-            return Err(
-                Error::Invalid("pass only one of `height` and `min_height`".to_owned()).into()
-            );
-        }
-        (Some(height), None) => Consistency::AtHeight(height),
-        (None, min_height) => to_consistency(min_height),
-    };
+    let consistency = to_page_consistency(height, min_height)?;
     let (height, answer) = server.run_query_at(consistency, query).await?;
     let Answer::Listing { keys, records, has_more } = answer else {
         unreachable!("the query lists records")

@@ -205,3 +205,17 @@ pub(super) fn check_page_length(limit: Option<u32>) -> Result<u32, Error> {
         limit => Err(Error::Invalid(format!("limit is {limit}, outside 1..={MAX_PAGE_LENGTH}"))),
     }
 }
+
+/// `height` is that of a listing's first page.
+pub(super) fn to_page_consistency(
+    height: Option<u64>,
+    min_height: Option<u64>,
+) -> Result<Consistency, Error> {
+    match (height.map(Height), min_height.map(Height)) {
+        (Some(_), Some(_)) => {
+            Err(Error::Invalid("pass only one of `height` and `min_height`".to_owned()))
+        }
+        (Some(height), None) => Ok(Consistency::AtHeight(height)),
+        (None, min_height) => Ok(to_consistency(min_height)),
+    }
+}
