@@ -85,6 +85,7 @@ public sealed class Records : RecordTable
     private readonly Fields?[] locks;
     private readonly bool[] privateFlags;
     private readonly ulong[] heldCredits;
+    private readonly byte[]?[] heldCreditExcesses;
     private readonly Fields?[] creditHolds;
 
     internal Records(Fields fields) : base(fields)
@@ -93,6 +94,7 @@ public sealed class Records : RecordTable
         locks = fields.GetList<Fields?>("delegations");
         privateFlags = fields.GetList<bool>("private");
         heldCredits = fields.GetList<ulong>("held_credits");
+        heldCreditExcesses = fields.GetList<byte[]?>("held_credit_excesses");
         creditHolds = fields.GetList<Fields?>("credit_holds");
     }
 
@@ -108,8 +110,12 @@ public sealed class Records : RecordTable
     public override ulong GetInteger(string key, int offset = 0) =>
         IsPrivate(key) ? throw LeaseholdException.Create("invalid", $"Key \"{key}\" is private.") : base.GetInteger(key, offset);
 
-    /// <summary>Returns the sum of the credits that the ledger holds for the key.</summary>
+    /// <summary>Returns the sum of the credits that the ledger holds for the key, up to <see cref="ulong.MaxValue"/>.</summary>
     public ulong GetHeldCredit(string key) => heldCredits[GetIndex(key)];
+
+    /// <summary>Returns the part of that sum beyond <see cref="ulong.MaxValue"/>.</summary>
+    public System.Numerics.BigInteger GetHeldCreditExcess(string key) =>
+        new(heldCreditExcesses[GetIndex(key)] ?? [], isUnsigned: true);
 
     /// <summary>Returns why the ledger holds a credit for the key, if it holds one.</summary>
     public CreditHold? GetCreditHold(string key) => creditHolds[GetIndex(key)] is { } hold

@@ -23,6 +23,7 @@ export interface RecordsFields extends TableFields {
   delegations: readonly ({ number: number; sequence: number } | null)[];
   private: readonly boolean[];
   heldCredits: readonly bigint[];
+  heldCreditExcesses: readonly (Uint8Array | null)[];
   creditHolds: readonly (CreditHold | null)[];
 }
 
@@ -98,7 +99,14 @@ export class Records extends RecordTable {
     this.height = fields.height;
     this.#delegations = fields.delegations;
     this.#private = fields.private;
-    this.#heldCredits = fields.heldCredits;
+    this.#heldCredits = fields.heldCredits.map(
+      (amount, index) =>
+        amount +
+        (fields.heldCreditExcesses[index]?.reduceRight(
+          (high, byte) => (high << 8n) + BigInt(byte),
+          0n,
+        ) ?? 0n),
+    );
     this.#creditHolds = fields.creditHolds;
   }
 

@@ -123,7 +123,9 @@ impl Record {
             version: metadata.version.map(|version| version.to_string()),
             delegation: metadata.delegation.map(|(number, _)| number.0),
             sequence: metadata.delegation.map(|(_, sequence)| sequence.0),
-            held_credit: (metadata.held_credit > 0).then(|| metadata.held_credit.to_string()),
+            held_credit: (metadata.held_credit > 0).then(|| {
+                (u128::from(metadata.held_credit) + metadata.held_credit_excess).to_string()
+            }),
             held_reason: metadata.hold_reason.map(|reason| reason.get_name().to_owned()),
             held_by: metadata.hold_reason.and_then(|reason| Some(reason.get_delegation()?.0)),
             held_until_height: metadata

@@ -26,8 +26,10 @@ pub struct Record<'a> {
     pub version: Option<Version>,
     /// The active delegation that locks the key, and the sequence of its last checkpoint.
     pub delegation: Option<(DelegationNumber, Sequence)>,
-    /// The sum of the credits that have yet to be added to the record.
+    /// The sum of the credits that have yet to be added to the record, up to `u64::MAX`.
     pub held_credit: u64,
+    /// The part of that sum beyond `u64::MAX`.
+    pub held_credit_excess: u128,
     /// Present if `held_credit` is not 0.
     pub hold_reason: Option<protocol::CreditHold>,
     /// This client may not read the record. It then looks absent, but may be present.
@@ -43,6 +45,7 @@ impl Records {
             version: metadata.version,
             delegation: metadata.delegation,
             held_credit: metadata.held_credit,
+            held_credit_excess: metadata.held_credit_excess,
             is_private: metadata.is_private,
             hold_reason: metadata.hold_reason,
         })

@@ -125,15 +125,16 @@ pub struct RecordView<'a> {
     /// The principal that is charged for the record.
     pub payer: Option<PrincipalId>,
     /// Both are on their way to the record: see [`crate::payments`].
-    pub held_credit: u64,
-    pub pending_deposit: u64,
+    pub held_credit: u128,
+    pub pending_deposit: u128,
     /// The delegation that will include or return `pending_deposit`.
     pub depositor: Option<DelegationNumber>,
 }
 
 impl RecordView<'_> {
+    /// Saturates.
     pub fn get_held_amount(&self) -> u64 {
-        self.held_credit.saturating_add(self.pending_deposit)
+        (self.held_credit + self.pending_deposit).try_into().unwrap_or(u64::MAX)
     }
 
     pub fn is_listed(&self) -> bool {
@@ -146,6 +147,8 @@ impl RecordView<'_> {
             delegation: (self.holder.filter(|holder| holder.is_locking()))
                 .map(|holder| (holder.get_number(), holder.sequence)),
             held_credit: self.get_held_amount(),
+            held_credit_excess: (self.held_credit + self.pending_deposit)
+                .saturating_sub(u64::MAX.into()),
             hold_reason: (self.get_held_amount() > 0).then(|| state.find_reported_reason(&self)),
             is_private: false,
         }

@@ -143,6 +143,8 @@ pub struct RecordMetadata {
     pub delegation: Option<(DelegationNumber, Sequence)>,
     /// The sum of the credits that have yet to be added to the record, up to `u64::MAX`.
     pub held_credit: u64,
+    /// The part of that sum beyond `u64::MAX`.
+    pub held_credit_excess: u128,
     /// Present if `held_credit` is not 0.
     pub hold_reason: Option<crate::CreditHold>,
     /// The record is withheld from this reader, and may be present or absent.

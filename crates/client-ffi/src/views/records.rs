@@ -22,6 +22,10 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
         .metadata
         .iter()
         .map(|metadata| metadata.delegation.map(|(number, sequence)| map! { number, sequence }));
+    let excesses = records.metadata.iter().map(|item| match item.held_credit_excess {
+        0 => Value::Null,
+        excess => excess.to_le_bytes()[..].to_value(),
+    });
     let holds = records.metadata.iter().map(|metadata| {
         metadata.hold_reason.map(|hold| {
             map! { reason: hold.get_name(), delegation: hold.get_delegation(), until_height: hold.get_deadline() }
@@ -35,6 +39,7 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
         delegations: to_items(locks),
         private: to_items(records.metadata.iter().map(|item| item.is_private)),
         held_credits: to_items(records.metadata.iter().map(|item| Value::Amount(item.held_credit))),
+        held_credit_excesses: to_items(excesses),
         credit_holds: to_items(holds),
     }
 }

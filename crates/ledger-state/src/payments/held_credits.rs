@@ -35,12 +35,11 @@ impl<'a> HeldAmounts<'a> {
         }
     }
 
-    /// Returns the held credit and the pending deposits of `key`, each up to `u64::MAX`.
-    pub fn read_amounts(&mut self, key: &[u8]) -> (u64, u64) {
+    /// Returns the held credit and the pending deposits of `key`.
+    pub fn read_amounts(&mut self, key: &[u8]) -> (u128, u128) {
         let read_amount = |cursor: &mut Option<Cursor<'_>>| {
             let entry = cursor.as_mut().and_then(|cursor| cursor.get_value(key));
-            let amount = entry.map_or(0, |it| ByteMap::decode_stored::<HeldCredit>(it).amount);
-            amount.try_into().unwrap_or(u64::MAX)
+            entry.map_or(0, |it| ByteMap::decode_stored::<HeldCredit>(it).amount)
         };
         (read_amount(&mut self.credits), read_amount(&mut self.deposits))
     }

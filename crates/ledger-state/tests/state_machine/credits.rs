@@ -313,3 +313,19 @@ fn repeated_name_with_any_other_term_is_a_conflict() {
     let effect = ledger.submit(OWNER, Body::Delegate(retry));
     assert_eq!(effect, Ok(Effect::Delegated { assignment, is_new: false }));
 }
+
+#[test]
+fn read_reports_final_credits_beyond_64_bits() {
+    let mut ledger = create_ledger();
+    ledger.delegate_keys("match", &["pool"]);
+    for source in ["a", "b", "c"] {
+        let game = ledger.delegate_keys(source, &[source]);
+        let credits = encode_operations(&[create_credit(0, "pool", u64::MAX)]);
+        commit_balance(&mut ledger, game, 0, Some(Ending::new_finish(b"", &credits)));
+    }
+    let record = ledger.read_records(&["pool"]).metadata[0];
+    assert_eq!(
+        (record.held_credit, record.held_credit_excess),
+        (u64::MAX, 2 * u128::from(u64::MAX))
+    );
+}

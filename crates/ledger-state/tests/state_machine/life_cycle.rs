@@ -210,6 +210,7 @@ fn resume_after_an_expiry_starts_from_the_last_checkpoint() {
         version,
         delegation: Some((successor.number, Sequence(1))),
         held_credit: 0,
+        held_credit_excess: 0,
         hold_reason: None,
         is_private: false,
     };

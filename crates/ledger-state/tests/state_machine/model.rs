@@ -48,6 +48,7 @@ impl Model {
             version: record.map(|&(_, version)| version),
             delegation: self.find_lock(key),
             held_credit: 0,
+            held_credit_excess: 0,
             hold_reason: None,
             is_private: false,
         });
