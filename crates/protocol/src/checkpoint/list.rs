@@ -21,8 +21,9 @@ use crate::wire::append_value;
 use crate::{DelegationNumber, Sequence};
 
 const GENERAL_FORM: u64 = 0;
-/// It would be the short form of a checkpoint without a transaction, which is invalid.
-const BASE_TOGGLE: u8 = 1;
+/// The start of a general form whose `program_status` has an invalid tag. No shorter encoding is
+/// impossible in an earlier block, which can also hold invalid checkpoints.
+const BASE_TOGGLE: [u8; 6] = [GENERAL_FORM as u8, 0, 0, 0, 0, 2];
 const MODELS: [Option<ModelSlot>; 3] = [None, Some(ModelSlot::First), Some(ModelSlot::Second)];
 /// The `base_sequence` of a checkpoint whose base is in its checksum. No delegation reaches it.
 const FOLDED_BASE: Sequence = Sequence(u64::MAX);
@@ -57,7 +58,7 @@ impl Checkpoint {
         matches!(
             self,
             Self { last_tick: 0, program_status: None, ending: None, key_changes: None, .. }
-        ) && (1..=u32::MAX.into()).contains(&self.transaction_count)
+        ) && u32::try_from(self.transaction_count).is_ok()
             && self.slots == [sole_writer]
     }
 
@@ -102,7 +103,7 @@ pub(crate) fn serialize<S: Serializer>(
         let difference = number.wrapping_sub(std::mem::replace(&mut previous_number, number));
         let form = checkpoint.compute_form();
         if form != GENERAL_FORM && has_bases == checkpoint.is_folded() {
-            output.push(BASE_TOGGLE);
+            output.extend(BASE_TOGGLE);
             has_bases = !has_bases;
         }
         write_varint(&mut output, form);
@@ -128,7 +129,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     let (mut reader, mut checkpoints, mut number) = (Reader(&encoding), Vec::new(), 0u64);
     let mut has_bases = false;
     while !reader.0.is_empty() {
-        if let [BASE_TOGGLE, rest @ ..] = reader.0 {
+        if let Some(rest) = reader.0.strip_prefix(&BASE_TOGGLE) {
             (reader.0, has_bases) = (rest, !has_bases);
         }
         let checkpoint = read_checkpoint(&mut reader, &encoding, has_bases)
@@ -187,6 +188,15 @@ mod tests {
         assert_eq!(explicit.count_listed_bytes(), folded.0[0].count_listed_bytes() + 2);
         let list = List(vec![explicit.clone(), explicit.clone(), folded.0[0].clone(), explicit]);
         assert_eq!(decode_value::<List>(&encode_value(&list)).unwrap(), list);
+    }
+
+    #[test]
+    fn decodes_a_version_4_short_form_without_a_transaction() {
+        let List(checkpoints) = decode_value(&[7, 1, 5, 1, 2, 3, 4, 0]).unwrap();
+        let checkpoint = checkpoints[0].unfold_base(Sequence(9));
+        let fields =
+            (checkpoint.delegation, checkpoint.base_sequence, checkpoint.transaction_count);
+        assert_eq!(fields, (DelegationNumber(5), Sequence(9), 0));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use crate::engine::clients::gate::Barrier;
 
 /// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach. It
 /// includes all but one byte of the first delegation's number.
-pub(in crate::engine) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 159;
+pub(in crate::engine) const MAX_COMMIT_OVERHEAD_BYTES: u32 = 164;
 /// From this size on, a commit is sealed as soon as its last write is nearly full.
 const TARGET_WRITES: u32 = 24;
 const MAX_UNUSED_MILLIWRITES: u32 = 30;
