@@ -20,7 +20,7 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptResponse {
     pub height: u64,
-    /// Null if no block up to `height` holds the transaction. For 5 minutes from its
+    /// Null if the transaction has not taken effect up to `height`. For 5 minutes from its
     /// `valid_until_height`, null proves that it never took effect.
     pub receipt: Option<Receipt>,
 }

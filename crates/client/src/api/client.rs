@@ -126,7 +126,7 @@ impl Client {
                 return Err(Error::OutcomeUnknown { transaction, valid_until_height });
             }
             if receipt.is_some() || height >= valid_until_height {
-                return Ok(receipt);
+                return Ok(receipt.filter(|receipt| receipt.result.is_ok()));
             }
             options.consistency = Consistency::MinHeight(height + 1);
         }

@@ -320,7 +320,7 @@ impl PendingBlock {
         prepared: Option<PreparedCommit>,
     ) -> Result<Effect, Error> {
         let transaction = &signed.transaction;
-        match &transaction.body {
+        let effect = match &transaction.body {
             Body::Write { keys, operations } => self.apply_write(signer, keys, operations),
             Body::Delegate(request) => self.apply_delegate(signer, request),
             Body::DelegateBatch(requests) => self.apply_delegate_batch(signer, requests),
@@ -370,6 +370,13 @@ impl PendingBlock {
             Body::RemoveProgram(hash) => self.apply_remove_program(signer, *hash),
             Body::SetQuota(change) => self.apply_quota_change(change),
             Body::Expire(_) => unreachable!("an expiry has no signer"),
+        }?;
+        match &transaction.body {
+            Body::Extend(extensions) => self.check_batch(effect, extensions.len()),
+            Body::Revoke(delegations)
+            | Body::Close(delegations)
+            | Body::Resume { delegations, .. } => self.check_batch(effect, delegations.len()),
+            _ => Ok(effect),
         }
     }
 }

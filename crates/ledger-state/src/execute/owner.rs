@@ -1,8 +1,8 @@
 //! An owner's transactions on existing delegations. Each named delegation succeeds or fails alone.
 
 use leasehold_protocol::{
-    AbandonCause, Assignment, Continuation, DelegationNumber, Effect, End, Error, Height,
-    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, Terms,
+    AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, Effect, End, EndReason,
+    Error, Height, LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, Terms,
 };
 
 use super::PendingBlock;
@@ -14,8 +14,29 @@ use crate::effects::ChangedRecords;
 /// Beyond this size a receipt names only the first changed key of each conflict, since receipts are
 /// retained. The delegation's outcome still has them all.
 const MAX_RECEIPT_KEY_BYTES: usize = 16 * 1024;
+/// More than can happen while one request is on its way.
+const MAX_FOLLOWED_MOVES: usize = 8;
 
 impl PendingBlock {
+    /// A receipt means that a request took effect, so a batch of one delegation fails with it.
+    pub(super) fn check_batch(
+        &self,
+        effect: Effect,
+        delegation_count: usize,
+    ) -> Result<Effect, Error> {
+        let error = match &effect {
+            Effect::Batch { failures } => failures.first().map(|(_, error)| error),
+            Effect::Resumed(results) => results.first().and_then(|it| it.as_ref().err()),
+            _ => None,
+        };
+        match error
+            .filter(|_| delegation_count == 1 && self.state.uses_rules_of(BlockVersion::Five))
+        {
+            Some(error) => Err(error.clone()),
+            None => Ok(effect),
+        }
+    }
+
     pub(super) fn apply_extend(
         &mut self,
         owner: PrincipalId,
@@ -103,6 +124,7 @@ impl PendingBlock {
         number: DelegationNumber,
         end_height: Height,
     ) -> Result<(), Error> {
+        let number = self.follow_moves(number);
         let row = self.find_active_row(owner, number)?;
         if row.revoke_height.is_some() || row.terms.end_height <= self.get_height() {
             return Err(Error::Ending(number));
@@ -111,6 +133,19 @@ impl PendingBlock {
         check_permission(principal, row.lineage.find_forbidden_key(principal))?;
         self.update_terms(number, |terms| terms.end_height = end_height);
         Ok(())
+    }
+
+    /// Returns the delegation that continues `number` after moves, which its owner cannot foresee.
+    fn follow_moves(&self, number: DelegationNumber) -> DelegationNumber {
+        let max_count =
+            if self.state.uses_rules_of(BlockVersion::Five) { MAX_FOLLOWED_MOVES } else { 0 };
+        let find_next = |&number: &_| match self.state.find_info(number, false)?.end? {
+            End {
+                reason: EndReason::Moved, continuation: Continuation::Successor(next), ..
+            } => Some(next.number),
+            _ => None,
+        };
+        std::iter::successors(Some(number), find_next).take(1 + max_count).last().unwrap_or(number)
     }
 
     fn revoke_one(&mut self, owner: PrincipalId, number: DelegationNumber) -> Result<(), Error> {

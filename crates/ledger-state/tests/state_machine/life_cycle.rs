@@ -356,3 +356,39 @@ fn registration_expires_only_a_live_predecessor_of_the_same_principal() {
         Err(Error::Overloaded { .. })
     );
 }
+
+#[test]
+fn request_for_one_delegation_has_a_receipt_only_if_it_takes_effect() {
+    let (mut ledger, Assignment { number, .. }) = Ledger::with_delegation();
+    let unknown = DelegationNumber(9);
+    let bodies = [
+        Body::Extend(vec![(unknown, Height(100))]),
+        Body::Revoke(vec![unknown]),
+        Body::Close(vec![number]),
+        create_resume(&[number]),
+    ];
+    for body in bodies {
+        let signed = ledger.create_transaction(OWNER, body);
+        assert_matches!(ledger.run_block(std::slice::from_ref(&signed)).remove(0), Err(_));
+        assert_eq!(ledger.answer_query(Query::Receipt(signed.id)), Answer::Receipt(None));
+    }
+}
+
+#[test]
+fn extension_follows_moves_but_no_revert() {
+    let (mut ledger, first) = Ledger::with_delegation();
+    ledger.register_lease("second");
+    let mut latest = first;
+    for _ in 0..2 {
+        ledger.commit_value(latest, "moved", Some(Ending::Moved));
+        let Continuation::Successor(successor) = ledger.get_end(latest.number).2 else { panic!() };
+        latest = successor;
+    }
+    let extension = Body::Extend(vec![(first.number, Height(77_000))]);
+    ledger.submit_batch(OWNER, extension.clone()).unwrap();
+    assert_eq!(ledger.find_info(latest.number).unwrap().terms.end_height, Height(77_000));
+
+    ledger.expire_lease(latest.lease);
+    ledger.resume_delegation(latest.number).unwrap();
+    assert_eq!(ledger.submit_batch(OWNER, extension), Err(Error::StaleDelegation(latest.number)));
+}

@@ -111,7 +111,7 @@ fn receipts_of_failing_batches_are_bounded() {
     let accepted_count = (0..1000).take_while(|_| ledger.submit(OWNER, revoke.clone()).is_ok());
     assert!((1..1000).contains(&accepted_count.count()));
     assert!(ledger.state.get_quota(OWNER_ID).usage.get_total_bytes() <= 16 << 20);
-    ledger.submit(OWNER, Body::Revoke(vec![DelegationNumber(1)])).unwrap();
+    ledger.submit(OWNER, Body::Revoke([1, 2].map(DelegationNumber).into())).unwrap();
 }
 
 /// Returns the growth of `owner` while no other owner grows.

@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 
 use super::caller::Caller;
 use super::error::{ApiResult, Path, Query};
-use super::server::{ReadParameters, Shared, read_answer};
+use super::server::{NoParameters, ReadParameters, Shared, read_answer};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -30,7 +30,11 @@ pub(super) struct PrincipalParameters {
 /// Gets a recent block, with what each transaction was charged
 #[utoipa::path(get, path = "/v1/blocks/{height}", tag = "chain", params(("height" = u64, Path)),
     responses((status = OK, description = "The block", body = api::Block)))]
-pub(super) async fn get_block(server: Caller, Path(height): Path<Height>) -> ApiResult {
+pub(super) async fn get_block(
+    server: Caller,
+    Path(height): Path<Height>,
+    _: Query<NoParameters>,
+) -> ApiResult {
     if height > server.get_recovered_height()? {
         // Another node may have reported this height already.
         server.run_query(None, protocol::Query::Parameters).await?;
@@ -71,7 +75,7 @@ pub(super) async fn get_block(server: Caller, Path(height): Path<Height>) -> Api
 /// Summarizes the last minute of blocks, and the latest incidents
 #[utoipa::path(get, path = "/v1/blocks", tag = "chain",
     responses((status = OK, description = "What this node has seen", body = RecentActivity)))]
-pub(super) async fn list_blocks(State(server): Shared) -> ApiResult {
+pub(super) async fn list_blocks(State(server): Shared, _: Query<NoParameters>) -> ApiResult {
     let activity = server.activity.lock().expect("no holder of the lock panics").summarize_blocks();
     server.respond_with(&activity)
 }
@@ -142,7 +146,7 @@ pub(super) async fn list_programs(
 /// Gets the chain's ID and its fixed settings
 #[utoipa::path(get, path = "/v1/parameters", tag = "chain",
     responses((status = OK, description = "The settings", body = api::Parameters)))]
-pub(super) async fn get_parameters(State(server): Shared) -> ApiResult {
+pub(super) async fn get_parameters(State(server): Shared, _: Query<NoParameters>) -> ApiResult {
     let node = &server.node;
     server.respond_with(&api::Parameters::new(node.get_chain_id(), &node.get_parameters()))
 }
@@ -150,7 +154,7 @@ pub(super) async fn get_parameters(State(server): Shared) -> ApiResult {
 /// Gets this node's role, height and state hash
 #[utoipa::path(get, path = "/v1/status", tag = "node",
     responses((status = OK, description = "The node's own view", body = api::Status)))]
-pub(super) async fn get_status(State(server): Shared) -> ApiResult {
+pub(super) async fn get_status(State(server): Shared, _: Query<NoParameters>) -> ApiResult {
     server.respond_with(&api::Status::from(&server.node.get_status()))
 }
 

@@ -79,6 +79,11 @@ macro_rules! read_answer {
 }
 pub(super) use read_answer;
 
+/// Refuses every parameter.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoParameters {}
+
 pub(super) fn to_consistency(min_height: Option<Height>) -> Consistency {
     min_height.map_or(Consistency::Linearizable, Consistency::MinHeight)
 }

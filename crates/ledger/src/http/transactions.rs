@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult, JsonBody, Path, Query};
-use super::server::{ReadParameters, Server, Shared, read_answer};
+use super::server::{NoParameters, ReadParameters, Server, Shared, read_answer};
 use crate::SubmitError;
 
 /// Covers an election and the wait in a full queue.
@@ -35,6 +35,7 @@ pub(super) struct SubmitRequest {
     responses((status = OK, description = "The transaction took effect", body = api::Receipt)))]
 pub(super) async fn submit_transaction(
     State(server): Shared,
+    _: Query<NoParameters>,
     JsonBody(SubmitRequest { raw }): JsonBody<SubmitRequest>,
 ) -> ApiResult {
     // The transaction is the request's credential.
@@ -85,6 +86,8 @@ pub(super) async fn get_receipt(
 ) -> ApiResult {
     let query = protocol::Query::Receipt(id);
     read_answer!(let (height, Answer::Receipt(receipt)) = server, min_height.map(Height), query);
+    // A transaction that failed after it abandoned a delegation is in a block too.
+    let receipt = receipt.filter(|receipt| receipt.result.is_ok());
     let receipt = receipt.map(|receipt| api::Receipt::new(id, &receipt));
     server.respond_with(&ReceiptResponse { height: height.0, receipt })
 }

@@ -14,12 +14,14 @@ use leasehold_rpc::NodeConnection;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::error::ApiResult;
-use super::server::Shared;
+use super::error::{ApiResult, Query};
+use super::server::{NoParameters, Shared};
 
 /// However many anonymous requests arrive, each voter gets one connection in this time.
 const CACHE_DURATION: Duration = Duration::from_secs(1);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Below `CACHE_DURATION`, which bounds the age of the first answer.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(800);
 
 #[derive(Clone)]
 pub(super) struct VoterCache {
@@ -38,6 +40,7 @@ impl VoterCache {
     responses((status = OK, description = "What each voter told this node", body = VotersResponse)))]
 pub(super) async fn list_voters(
     State(server): Shared,
+    _: Query<NoParameters>,
     Extension(VoterCache { connector, latest }): Extension<VoterCache>,
 ) -> ApiResult {
     let mut cache = latest.lock_owned().await;
@@ -50,32 +53,49 @@ pub(super) async fn list_voters(
     let refresh = tokio::spawn(async move {
         let chain_id = server.node.get_chain_id();
         let config = server.node.get_config();
-        let replicas = config.replicas.iter().map(|replica| (replica.index, &replica.address));
-        let nodes = (0..).zip(&config.voters).chain(replicas);
-        let mut voters = join_all(
-            nodes.map(|(index, address)| query_voter(&connector, index, address, chain_id)),
-        )
-        .await;
+        let replicas =
+            config.replicas.iter().map(|replica| (replica.index, replica.address.as_str()));
+        let nodes = (0..).zip(config.voters.iter().map(String::as_str)).chain(replicas);
+        let connect = |(index, address)| connect_to_voter(&connector, index, address, chain_id);
+        let connections = join_all(nodes.clone().map(connect)).await;
+        // The queries start together, so a node that does not connect ages no other's answer.
+        let start_time = Instant::now();
+        let query = |((index, address), connection)| query_voter(index, address, connection);
+        let mut voters = join_all(nodes.zip(connections).map(query)).await;
         let response = VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters };
-        server.respond_with(&cache.insert((Instant::now(), response)).1)
+        server.respond_with(&cache.insert((start_time, response)).1)
     });
     refresh.await.expect("the task does not panic")
 }
 
-async fn query_voter(
+async fn connect_to_voter(
     connector: &Connector,
     index: NodeIndex,
     address: &str,
     chain_id: ChainId,
-) -> Voter {
-    let query = timeout(STATUS_TIMEOUT, async {
+) -> Result<NodeConnection, String> {
+    let connect = async {
         let stream = connector.connect_to_node(address, NodeIdentity::Ledger(index)).await?;
-        NodeConnection::from_stream(stream, chain_id).await?.get_status().await
-    });
-    let (status, error) = match query.await {
-        Ok(Ok(status)) => (Some((&status).into()), None),
-        Ok(Err(error)) => (None, Some(error.root_cause().to_string())),
-        Err(_) => (None, Some(format!("no answer within {STATUS_TIMEOUT:?}"))),
+        NodeConnection::from_stream(stream, chain_id).await
     };
-    Voter { index, address: address.to_owned(), status, error }
+    run_with_timeout(CONNECT_TIMEOUT, connect).await
+}
+
+async fn query_voter(
+    index: NodeIndex,
+    address: &str,
+    connection: Result<NodeConnection, String>,
+) -> Voter {
+    let result = async { run_with_timeout(STATUS_TIMEOUT, connection?.get_status()).await }.await;
+    let status = result.as_ref().ok().map(Into::into);
+    Voter { index, address: address.to_owned(), status, error: result.err() }
+}
+
+async fn run_with_timeout<T>(
+    duration: Duration,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> Result<T, String> {
+    let result =
+        timeout(duration, future).await.map_err(|_| format!("no answer within {duration:?}"))?;
+    result.map_err(|error| error.root_cause().to_string())
 }
