@@ -3,7 +3,7 @@
 use leasehold_protocol::limits::{MAX_RECORDS, MAX_REFUNDS};
 use leasehold_protocol::{
     AddKeys, AdditionStatus, BlockVersion, Effect, Error, KeyAddition, KeyList, LeaseEvent,
-    Operation, PrincipalId, RecordIndex, RecordSet, check_limit, decode_operations,
+    LeaseInfo, Operation, PrincipalId, RecordIndex, RecordSet, check_limit, decode_operations,
 };
 
 use super::change::{Change, check_permission, join_keys};
@@ -288,7 +288,7 @@ fn check_capacity(state: &State, row: &Delegation, addition: &KeyAddition) -> Re
     check_limit(&format!("the delegation's size in bytes with {key:?}"), byte_count, max_bytes)?;
     let info = &state.get_live_lease(row.assignment.lease)?.info;
     let byte_count = info.byte_count + addition.records.get_value_bytes() as u64;
-    if byte_count <= info.capacity_bytes {
+    if byte_count <= info.capacity_bytes.saturating_add(estimate_promoted_bytes(state, info)) {
         return Ok(());
     }
     let (executor, capacity_bytes) = (&info.executor, info.capacity_bytes);
@@ -300,4 +300,16 @@ fn check_capacity(state: &State, row: &Delegation, addition: &KeyAddition) -> Re
         // A receipt can hold the message.
         false => format!("executor {executor:?} has no room for {key:?}"),
     }))
+}
+
+/// Returns the capacity that failovers have added to a lease, whose promoted delegations keep the
+/// memory of their replicas. It assumes that they have the mean size.
+fn estimate_promoted_bytes(state: &State, lease: &LeaseInfo) -> u64 {
+    if !state.uses_rules_of(BlockVersion::Five) {
+        return 0;
+    }
+    let groups = state.maps.groups.list_primary_groups(lease.id);
+    let count: u32 = groups.iter().filter(|it| it.term.0 > 0).map(|it| it.member_count).sum();
+    let mean_bytes = lease.byte_count.div_ceil(lease.delegation_count.into());
+    (mean_bytes * u64::from(count)).min(lease.capacity_bytes)
 }

@@ -333,3 +333,34 @@ fn restores_no_group_that_a_promotion_of_the_same_expiry_has_ended() {
     let ended: Vec<_> = ledger.get_events(second).into_iter().filter_map(get_ended).collect();
     assert!(!ended.is_empty() && ledger.state.iterate_groups().all(|it| !ended.contains(&it.id)));
 }
+
+#[test]
+fn addition_may_use_the_capacity_that_a_failover_grants() {
+    let mut ledger = Ledger::new();
+    for name in ["first", "second"] {
+        let mut body = create_register(name, 10);
+        let Body::Register { capacity_bytes, .. } = &mut body else { unreachable!() };
+        *capacity_bytes = 1000;
+        ledger.submit(EXECUTOR, body).unwrap();
+    }
+    let [promoted, own] = ["a", "b"].map(|key| {
+        let game = delegate_with_standby(&mut ledger, key);
+        ledger.commit_value(game, &"x".repeat(600), None);
+        game
+    });
+    assert_ne!(promoted.lease, own.lease);
+    for (lease, action) in
+        [(promoted.lease, GroupAction::Attach(own.lease)), (own.lease, GroupAction::Promote)]
+    {
+        let group = ledger.find_info(promoted.number).unwrap().group.unwrap();
+        submit_change(&mut ledger, lease, group, action).unwrap();
+    }
+    let mut add_record = |length| {
+        let operations =
+            encode_operations(&[Operation::Put { record: 0, value: &vec![0; length] }]);
+        let request = AddKeys { operations, ..crate::keys::create_addition(own.number, &["c"]) };
+        ledger.submit(OWNER, Body::AddKeys(request))
+    };
+    assert_matches!(add_record(401), Err(Error::Overloaded { .. }));
+    add_record(400).unwrap();
+}
