@@ -40,8 +40,9 @@ pub(crate) struct ChargedMap {
 
 define_map_set! {
     struct Accounts {
-        /// `(principal)` to [`Account`].
-        accounts: ByteMap,
+        /// `(principal)` to [`Account`]. Beyond every principal, it has the entries of
+        /// [`crate::allowances`].
+        pub(crate) accounts: ByteMap,
     }
 }
 
@@ -99,7 +100,9 @@ impl State {
     pub fn recount_usage(&self) -> Self {
         let (mut state, mut maps) = (self.clone(), self.maps.clone());
         state.header.usage = Usage::default();
-        for [id] in self.maps.accounts.accounts.iterate_tuples(&[]) {
+        for [id] in
+            self.maps.accounts.accounts.iterate_tuples(&[]).take_while(|&[id]| id != u64::MAX)
+        {
             state.update_account(PrincipalId(id as u32), |account| {
                 *account = Account { quota_bytes: account.quota_bytes, ..Account::default() };
             });

@@ -109,6 +109,8 @@ pub struct Allowances {
     pub shared_bytes: u64,
     /// What each owner may use even if others have used `shared_bytes`.
     pub reserved_bytes: u64,
+    /// For each of `owners`, the bytes by which the credits of finishes may exceed those limits.
+    pub credit_bytes: Vec<u64>,
 }
 
 /// What the feed says about a new delegation. Its size does not depend on the delegation's.

@@ -32,22 +32,36 @@ fn counts_the_charge_of_small_records() {
     fixture.apply(&mut writer, &create_units(550)).unwrap();
 }
 
+fn encode_credits(count: usize) -> Vec<u8> {
+    let mut encoding = Vec::new();
+    for index in 0..count {
+        Operation::Credit { record: 0, target: &format!("wallet/{index}"), amount: 1 }
+            .encode(&mut encoding);
+    }
+    encoding
+}
+
 #[test]
-fn counts_the_credits_of_a_large_finish_but_not_of_a_small_one() {
+fn finish_at_a_full_quota_pays_many_credits_but_enlarges_no_record() {
     let (mut fixture, _, mut writer) = start_match();
-    let create_credits = |count: usize| {
-        let mut encoding = Vec::new();
-        for index in 0..count {
-            Operation::Credit { record: 0, target: &format!("wallet/{index}"), amount: 1 }
-                .encode(&mut encoding);
-        }
-        encoding
-    };
-    let result = fixture.finish(&mut writer, &create_credits(1000));
-    assert!(matches!(result, Err(Error::QuotaExceeded { .. })), "{result:?}");
     fixture.submit(Body::SetQuota(QuotaChange::Default(1))).unwrap();
     fixture.run_blocks(4);
-    fixture.finish(&mut writer, &create_credits(50)).unwrap();
+    let growth = [&encode_put(0, &[1; 9])[..], &encode_credits(1)].concat();
+    let result = fixture.finish(&mut writer, &growth);
+    assert!(matches!(result, Err(Error::QuotaExceeded { .. })), "{result:?}");
+    fixture.finish(&mut writer, &encode_credits(1000)).unwrap();
+}
+
+#[test]
+fn small_budget_limits_a_finish_by_the_real_size_of_its_records() {
+    let mut fixture = Fixture::with_budget(Budget { writes_per_s: 25, ..Budget::default() });
+    let assignment = fixture.delegate_with(create_delegate("match", 1));
+    let mut writer = fixture.open_writer(assignment);
+    fixture.apply(&mut writer, &encode_put(0, &[1; 8])).unwrap();
+    let too_large = [&encode_put(0, &[1; 4000])[..], &encode_credits(100)].concat();
+    let result = fixture.finish(&mut writer, &too_large);
+    assert!(matches!(result, Err(Error::TooLarge { .. })), "{result:?}");
+    fixture.finish(&mut writer, &encode_credits(100)).unwrap();
 }
 
 #[test]

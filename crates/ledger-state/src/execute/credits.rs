@@ -54,13 +54,17 @@ impl PendingBlock {
     /// Pays the credits of the final checkpoint of `row`, whose sources it has debited. One whose
     /// target the owner may no longer write returns to its source.
     pub(super) fn pay_final_credits(&mut self, row: &Delegation, credits: &[u8]) {
-        let owner = row.lineage.owner;
+        let (owner, old_bytes) = (row.lineage.owner, self.state.header.usage.get_total_bytes());
         for RecordCredit { source, target, amount } in iterate_credits(credits) {
             let is_allowed = self.state.get_principal(owner).may_write(target);
             let key =
                 if is_allowed { target } else { row.lineage.table.get_keys().get_key(source) };
             let key = self.state.find_remainder_target(row, key).unwrap_or(key);
             self.pay_credit(owner, key, amount);
+        }
+        let growth = self.state.header.usage.get_total_bytes().saturating_sub(old_bytes);
+        if growth > 0 && self.state.uses_rules_of(BlockVersion::Five) {
+            self.state.use_credit_reserves(owner, growth);
         }
     }
 

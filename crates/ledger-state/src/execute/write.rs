@@ -226,6 +226,7 @@ impl PendingBlock {
         self.created_work += count_release_work(&row) + 1;
         self.prefix_key_count += uncharged_count;
         self.start_delegation(row);
+        self.state.restore_credit_reserves(owner);
         self.declare_refunds(LineageKey { owner, origin: assignment.origin }, refunds);
         self.retry_credits(table.get_keys().iter().skip(keys.len()));
         self.store_change(&change, &evaluation);

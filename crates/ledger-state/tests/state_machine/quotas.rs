@@ -242,3 +242,21 @@ fn reassignment_has_the_limit_of_a_resume() {
     ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(4 << 20))).unwrap();
     assert_matches!(ledger.get_end(game.number).2, Continuation::Successor(_));
 }
+
+#[test]
+fn only_the_growth_of_final_credits_beyond_a_limit_uses_their_reserve() {
+    let mut ledger = create_ledger();
+    let [existing, absent, idle] = ["a", "b", "c"].map(|key| ledger.delegate_keys(key, &[key]));
+    set_quota(&mut ledger, "owner", Some(1));
+    let finish_match = |ledger: &mut Ledger, game, target| {
+        let credits = encode_operations(&[create_credit(0, target, 1)]);
+        commit_balance(ledger, game, 0, Some(Ending::new_finish(b"", &credits)));
+        get_allowances(ledger, idle.lease).credit_bytes[0]
+    };
+    assert_eq!(finish_match(&mut ledger, existing, "bank"), 32 << 20);
+    // The key, the balance and 32 bytes.
+    assert_eq!(finish_match(&mut ledger, absent, "winner"), (32 << 20) - 46);
+    set_quota(&mut ledger, "owner", Some(LIMIT));
+    ledger.delegate_keys("d", &["d"]);
+    assert_eq!(get_allowances(&ledger, idle.lease).credit_bytes, [32 << 20]);
+}

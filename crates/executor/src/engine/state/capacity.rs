@@ -10,15 +10,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const RESERVED_GROWTH_BYTES: usize = 4096;
 /// The most that the ledger charges for a credit's target besides twice its key: a held credit.
 const CREDIT_TARGET_BYTES: usize = 112;
-/// The executor cannot know that a target exists. This much, about 60 wallets, needs no allowance, so
-/// that an ordinary finish continues at a full quota.
-const RESERVED_CREDIT_BYTES: usize = 8192;
 
-/// Returns the allowance that the credits among a finish's `operations` use.
+/// Returns the allowance that the credits among a finish's `operations` use. The executor cannot
+/// know that a target exists.
 pub(super) fn count_credit_charge(operations: &[u8]) -> usize {
     let targets = FxHashSet::from_iter(iterate_credits(operations).map(|credit| credit.target));
-    let byte_count: usize = targets.iter().map(|key| 2 * key.len() + CREDIT_TARGET_BYTES).sum();
-    byte_count.saturating_sub(RESERVED_CREDIT_BYTES)
+    targets.iter().map(|key| 2 * key.len() + CREDIT_TARGET_BYTES).sum()
 }
 
 /// The sizes of one delegation.
@@ -50,6 +47,8 @@ struct OwnerGrowth {
     uncommitted_bytes: u64,
     /// The limit on that sum. `None` is unlimited.
     allowance: Option<u64>,
+    /// What the credits of finishes may add to every limit.
+    credit_bytes: u64,
 }
 
 #[derive(Default)]
@@ -80,8 +79,11 @@ impl Capacity {
     pub fn set_allowances(&mut self, allowances: &Allowances) {
         (self.shared_bytes, self.reserved_bytes) =
             (allowances.shared_bytes, allowances.reserved_bytes);
-        for &(owner, allowance) in &allowances.owners {
-            self.owners.entry(owner).or_default().allowance = Some(allowance);
+        for (&(owner, allowance), &credit_bytes) in
+            allowances.owners.iter().zip(&allowances.credit_bytes)
+        {
+            let growth = self.owners.entry(owner).or_default();
+            (growth.allowance, growth.credit_bytes) = (Some(allowance), credit_bytes);
         }
     }
 
@@ -98,9 +100,6 @@ impl Capacity {
         usage: Usage,
         grown: Usage,
     ) -> Result<(), Error> {
-        let create_error = |subject: &str, size, limit| {
-            Err(Error::QuotaExceeded { subject: subject.to_owned(), size, limit })
-        };
         let used_bytes = self.used_bytes + grown.applied_bytes as u64 - usage.applied_bytes as u64;
         // Replicas have a limit of `max_bytes` too.
         let max_bytes = self.max_bytes.saturating_add(self.promoted_bytes.min(self.max_bytes));
@@ -110,18 +109,32 @@ impl Capacity {
             let subject = "all records on the executor";
             return create_error(subject, used_bytes, max_bytes);
         }
+        self.check_allowances(owner, usage, grown, false)
+    }
+
+    /// Checks the growth from `usage` to `grown` against the ledger's limits. With `has_credits`, it
+    /// includes the credits of a finish.
+    pub fn check_allowances(
+        &self,
+        owner: PrincipalId,
+        usage: Usage,
+        grown: Usage,
+        has_credits: bool,
+    ) -> Result<(), Error> {
         let added_bytes =
             grown.get_uncommitted_growth().saturating_sub(usage.get_uncommitted_growth());
-        let Some(&OwnerGrowth { uncommitted_bytes, allowance: Some(allowance) }) =
+        let Some(&OwnerGrowth { uncommitted_bytes, allowance: Some(allowance), credit_bytes }) =
             self.owners.get(&owner).filter(|_| added_bytes > 0)
         else {
             return Ok(());
         };
         let (own_bytes, total_bytes) =
             (uncommitted_bytes + added_bytes, self.uncommitted_bytes + added_bytes);
+        let extra_bytes = if has_credits { credit_bytes } else { 0 };
+        let allowance = allowance.saturating_add(extra_bytes);
         if own_bytes > allowance {
             create_error("the owner's uncommitted growth on the executor", own_bytes, allowance)
-        } else if own_bytes > self.reserved_bytes && total_bytes > self.shared_bytes {
+        } else if own_bytes > self.reserved_bytes + extra_bytes && total_bytes > self.shared_bytes {
             create_error(
                 "the chain's uncommitted growth on the executor",
                 total_bytes,
@@ -145,6 +158,10 @@ impl Capacity {
     }
 }
 
+fn create_error(subject: &str, size: u64, limit: u64) -> Result<(), Error> {
+    Err(Error::QuotaExceeded { subject: subject.to_owned(), size, limit })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -156,7 +173,12 @@ mod tests {
     }
 
     fn create_allowances(owner_bytes: u64) -> Allowances {
-        Allowances { owners: vec![(OWNER, owner_bytes)], shared_bytes: 1000, reserved_bytes: 50 }
+        Allowances {
+            owners: vec![(OWNER, owner_bytes)],
+            shared_bytes: 1000,
+            reserved_bytes: 50,
+            credit_bytes: vec![300],
+        }
     }
 
     #[test]
@@ -169,6 +191,18 @@ mod tests {
         assert_eq!([1000, 1001].map(|bytes| can_grow(&capacity, bytes)), [true, false]);
         capacity.update_usage(PrincipalId(2), Usage::default(), create_usage(1000, 0));
         assert_eq!([50, 51].map(|bytes| can_grow(&capacity, bytes)), [true, false]);
+    }
+
+    #[test]
+    fn limits_the_credits_of_all_uncommitted_finishes_to_the_reserve() {
+        let mut capacity = Capacity::new(u64::MAX);
+        capacity.set_allowances(&create_allowances(0));
+        capacity.update_usage(OWNER, Usage::default(), create_usage(200, 0));
+        let can_grow = |(bytes, has_credits)| {
+            let grown = create_usage(bytes, 0);
+            capacity.check_allowances(OWNER, Usage::default(), grown, has_credits).is_ok()
+        };
+        assert_eq!([(100, true), (101, true), (1, false)].map(can_grow), [true, false, false]);
     }
 
     #[test]

@@ -407,13 +407,19 @@ impl DelegationWriter<'_> {
         let get_usage =
             |size, credit_bytes| Usage::new(size, credit_bytes, committed.get_charged_bytes());
         let check_size = |size: DelegationSize| {
+            if credit_bytes > 0 {
+                let value_bytes = size.byte_count.max(old_size.byte_count);
+                check_final_size(self.budget, value_bytes, submission.operations)?;
+                let (old, new) = (get_usage(old_size, 0), get_usage(size, credit_bytes));
+                self.capacity.check_allowances(*owner, old, new, true)?;
+            }
             if size.byte_count > old_size.byte_count {
                 let max_bytes = self.budget.get_max_delegation_bytes();
                 check_limit("the total size of the records in bytes", size.byte_count, max_bytes)?;
-            } else if size.charged_bytes + credit_bytes <= old_size.charged_bytes {
+            } else if size.charged_bytes <= old_size.charged_bytes {
                 return Ok(());
             }
-            let (old, new) = (get_usage(old_size, 0), get_usage(size, credit_bytes));
+            let (old, new) = (get_usage(old_size, 0), get_usage(size, 0));
             self.capacity.check_growth(*owner, *granted_bytes as usize, old, new)
         };
         let applied = machine.apply_transaction(transition, writer, submission, check_size)?;
@@ -441,7 +447,7 @@ impl DelegationWriter<'_> {
         Ok(applied)
     }
 
-    /// A credit must not fail on the ledger, so its permission and its size are checked here.
+    /// A credit must not fail on the ledger, so its permission is checked here.
     /// Returns the result of `count_credit_charge`.
     #[inline(never)]
     fn check_final_credits(&self, transaction: &[u8]) -> Result<usize, Error> {
@@ -449,17 +455,17 @@ impl DelegationWriter<'_> {
         let delegation = &*self.delegation;
         let prefixes = self.write_prefixes.get(&delegation.owner).map_or(&[][..], Vec::as_slice);
         let may_write = |key: &str| prefixes.iter().any(|prefix| key.starts_with(prefix));
-        let credit_count = check_credits(operations, may_write)?;
-        if credit_count == 0 {
-            return Ok(0);
-        }
-        // An operation adds at most four times its own size to the values.
-        let value_bytes = (delegation.get_value_bytes() + 4 * transaction.len())
-            .min(self.budget.get_max_delegation_bytes());
-        let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
-        self.budget.check_final_credits(value_bytes, credit_bytes, credit_count)?;
+        check_credits(operations, may_write)?;
         Ok(count_credit_charge(operations))
     }
+}
+
+/// Checks that the final checkpoint of `value_bytes` fits a block with the credits of `transaction`.
+#[inline(never)]
+fn check_final_size(budget: &Budget, value_bytes: usize, transaction: &[u8]) -> Result<(), Error> {
+    let (_, operations) = KeyPreamble::split(transaction)?;
+    let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
+    budget.check_final_credits(value_bytes, credit_bytes, iterate_credits(operations).count())
 }
 
 impl Index<DelegationIndex> for Delegations {
