@@ -35,11 +35,8 @@ fn each_transaction_needs_its_permission() {
     for (signer, body) in cases {
         assert_matches!(ledger.submit_batch(signer, body), Err(Error::Unauthorized(_)));
     }
-    let Ok(Effect::Resumed(results)) = ledger.submit(OTHER_OWNER, create_resume(&[first.number]))
-    else {
-        panic!()
-    };
-    assert_matches!(&results[..], [Err(Error::Unauthorized(_))]);
+    let result = ledger.submit(OTHER_OWNER, create_resume(&[first.number]));
+    assert_matches!(result, Err(Error::Unauthorized(_)));
 }
 
 #[test]

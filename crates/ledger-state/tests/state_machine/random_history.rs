@@ -242,8 +242,9 @@ impl History {
         let Some((number, row)) = self.choose_delegation(|status| status == Status::Active) else {
             return;
         };
-        self.submit(OWNER, Body::Revoke(vec![number])).unwrap();
+        let result = self.submit(OWNER, Body::Revoke(vec![number]));
         if row.status == Status::Active {
+            result.unwrap();
             let height = self.model.height;
             self.model.delegations.get_mut(&number).unwrap().revoke_height.get_or_insert(height);
         }
@@ -251,8 +252,9 @@ impl History {
 
     fn submit_close(&mut self) {
         let Some((number, row)) = self.choose_delegation(is_resumable) else { return };
-        self.submit(OWNER, Body::Close(vec![number])).unwrap();
+        let result = self.submit(OWNER, Body::Close(vec![number]));
         if is_resumable(row.status) {
+            result.unwrap();
             self.model.set_status(number, Status::Terminal);
         }
     }
