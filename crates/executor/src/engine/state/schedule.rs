@@ -135,6 +135,16 @@ impl Entry {
         }
     }
 
+    /// A delegation whose interval exceeds `max_round_s` is in only some rounds, until it is due.
+    #[inline]
+    fn count_round_milliwrites(&self, time: Time, max_round_s: u32) -> u64 {
+        let (milliwrites, delay_s) = (u64::from(self.milliwrites), self.delay_ms / 1000);
+        if delay_s <= max_round_s || self.is_in_flight || self.get_due_urgency(time).is_some() {
+            return milliwrites;
+        }
+        (milliwrites * u64::from(max_round_s)).div_ceil(delay_s.into())
+    }
+
     #[inline]
     fn admits_explicit(&self, time: Time) -> bool {
         self.explicit_refill_at <= time + EXPLICIT_PERIOD * (EXPLICIT_BURST - 1)
@@ -198,6 +208,8 @@ pub(in crate::engine) struct Schedule {
     periodic_deficit: i64,
     /// The cost of a checkpoint that has only the holders' ranks.
     pub fence_milliwrites: u32,
+    /// The chain's `max_checkpoint_interval_s`, which limits one round of checkpoints.
+    pub max_round_s: u32,
 }
 
 impl Schedule {
@@ -491,7 +503,8 @@ impl Schedule {
         let mut max_age_ms = 0;
         for entry in &self.entries {
             if entry.is_in_flight || entry.changed_at != Time::MAX {
-                demand.round_milliwrites += u64::from(entry.milliwrites);
+                demand.round_milliwrites +=
+                    entry.count_round_milliwrites(snapshot_time, self.max_round_s);
                 max_age_ms = max_age_ms.max(entry.get_weighted_age_ms(snapshot_time));
             }
         }
@@ -571,6 +584,23 @@ mod tests {
         let costs: Vec<_> =
             demand.backlogs.small.periodic.iter().map(|bucket| bucket.milliwrites).collect();
         assert_eq!(costs, [200, 3900]);
+    }
+
+    #[test]
+    fn counts_a_long_interval_in_a_part_of_the_rounds_until_it_is_due() {
+        let hourly = Entry {
+            changed_at: Time::ZERO,
+            milliwrites: 30_000,
+            delay_ms: 3_600_000,
+            ..Entry::UNUSED
+        };
+        let entries = vec![hourly, Entry { milliwrites: 50, delay_ms: 120_000, ..hourly }];
+        let mut schedule = Schedule { entries, max_round_s: 120, ..Schedule::default() };
+        let costs = [5, 3600].map(|seconds| {
+            let now = Time::ZERO + Duration::from_secs(seconds);
+            schedule.compute_demand(now, |_| 1).round_milliwrites
+        });
+        assert_eq!(costs, [1050, 30_050]);
     }
 
     #[test]
