@@ -11,3 +11,7 @@ successor declines, and lacked a late fee into an absent record.
 pending additions with the executor's own state machine, which copies the records once more for such a query.
 
 **Tests.** `ledger-state/tests/state_machine/kept_state.rs`, `client-core/tests/core/recovery.rs`. The simulator no longer accepts a redacted kept state.
+
+**Open.** The kept state has a pending join that the name's outcome later refunds. Leaving it out once the outcome exists was tried, and undone: the kept state then
+changes after its delegation's end, so two writers of one rollback get different states, which the simulator refuses (seed 13). A rollback is usually reported before the
+outcome, when nobody knows whether a successor will apply the join.

@@ -72,10 +72,9 @@ fn late_fee_is_held_until_a_checkpoint_includes_it_and_survives_a_revert() {
 }
 
 #[test]
-fn kept_state_retains_a_late_fee_unless_the_outcome_returns_it() {
+fn kept_state_retains_a_late_fee_after_a_successor_or_the_outcome_settles_it() {
     for is_resumed in [true, false] {
         let (mut ledger, mut game) = start_match();
-        let records_before_join = game.machine.get_records().clone();
         submit_join(&mut ledger, &create_join(&game, "pool")).unwrap();
         game.load_additions(&ledger);
         let delegation = game.assignment.number;
@@ -91,8 +90,7 @@ fn kept_state_retains_a_late_fee_unless_the_outcome_returns_it() {
             ledger.submit_batch(OWNER, Body::Close(vec![delegation])).unwrap();
         }
         let kept = ledger.find_checkpoint(delegation).unwrap();
-        let expected = if is_resumed { game.machine.get_records() } else { &records_before_join };
-        assert_eq!(*kept.records, *expected, "is_resumed = {is_resumed}");
+        assert_eq!(*kept.records, *game.machine.get_records(), "is_resumed = {is_resumed}");
     }
 }
 
