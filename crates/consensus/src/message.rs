@@ -29,6 +29,11 @@ impl Message {
         )
     }
 
+    /// Whether it is the application's, which repeats what is lost.
+    pub fn is_forwarded(&self) -> bool {
+        matches!(&self.body, Body::Forwarded { .. })
+    }
+
     /// Appends, empty ones too, share one connection so that they stay in order. A small forwarded
     /// message may be a lease's renewal or credit, which must not wait behind them.
     pub fn is_bulk(&self) -> bool {

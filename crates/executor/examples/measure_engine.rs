@@ -122,6 +122,7 @@ impl Harness {
             height: self.height,
             events: std::mem::take(&mut self.events),
             move_bytes: 0,
+            copy_bytes: u64::MAX,
         };
         self.respond(LedgerResponse::FeedBlock { id: self.feed_id, block, leader: Some(0) });
         self.run_tasks();

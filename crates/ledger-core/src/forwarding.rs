@@ -77,8 +77,11 @@ impl Forwarder {
                 let (request, transaction) = (requester.request, transaction.encoding.clone());
                 (requester.connection, lease, Message::Commit { request, transaction, is_renewal })
             }
-            &Command::Submit { requester, ref transaction, .. } => {
+            &Command::Submit { requester, principal, ref transaction } => {
                 let target = self.relays.get_target()?;
+                if let Err(error) = self.relays.charge_request(view, principal, transaction) {
+                    return Some(refuse_request(requester, error));
+                }
                 return Some(
                     match self.relays.add_request(requester, transaction, view.get_height()) {
                         Ok(request) => encode_submission(target, request, transaction),
@@ -182,6 +185,7 @@ impl Forwarder {
         self.uploads.retain_senders(|connection| {
             view.leader == Some(view.node) && !view.state.has_lease_ended(decode_lease(connection))
         });
+        self.relays.reset_recent_writes();
         self.relayed.remove_expired(view.get_height());
         let leader = view.leader.filter(|leader| *leader != view.node);
         let target = leader.map(|leader| (leader, view.position.term));
@@ -250,6 +254,14 @@ fn decode_lease(connection: ConnectionId) -> LeaseId {
     LeaseId(connection & ((1 << LEASE_BITS) - 1))
 }
 
+/// Whether the data of an `Event::Forwarded` is a client's submission, which a driver may delay or
+/// drop. Only the message's first bytes are read.
+pub fn is_relayed_submission(data: &[u8]) -> bool {
+    let empty = Message::Submit { request: 0, term: 0, transaction: Bytes::new() };
+    // Those of the lease and of the variant.
+    data.starts_with(&encode_value(&(NO_LEASE, empty))[..2])
+}
+
 fn get_request_id(response: &mut LedgerResponse) -> Option<&mut RequestId> {
     match response {
         LedgerResponse::Receipt { id, .. }
@@ -276,6 +288,18 @@ fn encode_message(to: NodeIndex, lease: LeaseId, message: Message) -> Output {
             | Message::UploadedCommit { .. }
     );
     Output::Forward { to, data: encode_value(&(lease, message)).into(), is_ordered }
+}
+
+#[test]
+fn recognizes_only_submissions_as_relayed() {
+    let classify =
+        |lease, message: Message| is_relayed_submission(&encode_value(&(lease, message)));
+    let (request, transaction) = (u64::MAX, Bytes::from_static(b"transaction"));
+    let submit = Message::Submit { request, term: 300, transaction: transaction.clone() };
+    assert!(classify(NO_LEASE, submit));
+    let response = LedgerResponse::Undecided { id: request, leader: None };
+    assert!(!classify(NO_LEASE, Message::Response(response)));
+    assert!(!classify(LeaseId(3), Message::Commit { request, transaction, is_renewal: true }));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use leasehold_protocol::{
     WriteCredit,
 };
 
-use crate::builder::{Allotment, Builder, OPEN_DURATION, OpenBlock, Outcome};
+use crate::builder::{Allotment, Builder, CpuClock, OPEN_DURATION, OpenBlock, Outcome};
 use crate::execution_timer::ExecutionTimer;
 use crate::{BlockRecord, Class, Command, Output, PerClass, Requester};
 
@@ -83,11 +83,11 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// The previous leader sealed its last block before `now`.
-    pub fn new(now: Time, term: Term, state: &State) -> Self {
+    pub fn new(now: Time, term: Term, state: &State, read_cpu_clock: CpuClock) -> Self {
         let seal_time = now + BLOCK_TIME;
         Self {
             term,
-            builder: Builder::new(*state.get_parameters()),
+            builder: Builder::new(*state.get_parameters(), read_cpu_clock),
             phase: Phase::Idle(now),
             seal_time,
             has_new_commits: false,

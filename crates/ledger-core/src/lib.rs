@@ -20,7 +20,9 @@ mod uploads;
 mod validation;
 mod view;
 
+pub use builder::CpuClock;
 pub use class::{Class, PerClass};
+pub use forwarding::is_relayed_submission;
 pub use leader::Step;
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;

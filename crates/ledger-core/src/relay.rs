@@ -8,13 +8,17 @@ use std::collections::BTreeMap;
 
 use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
-use leasehold_protocol::{Error, Height, NodeIndex, SignedTransaction};
+use leasehold_protocol::{Error, Height, NodeIndex, PrincipalId, SignedTransaction};
 
-use crate::Requester;
+use crate::{Requester, View};
 
 /// A request without a response is sent again after this many blocks.
 const RESEND_BLOCKS: u64 = 5;
 const MAX_PENDING_BYTES: usize = 64 * 1024 * 1024;
+/// The blocks of writes that a node relays between two commits, for one principal and in all. The
+/// leader queues no more of one class, and further messages would displace those of consensus.
+const PRINCIPAL_LIMIT_BLOCKS: u32 = 2;
+const TOTAL_LIMIT_BLOCKS: u32 = 8;
 
 pub(crate) struct PendingRelay {
     pub requester: Requester,
@@ -30,6 +34,9 @@ pub(crate) struct Relays {
     pending: BTreeMap<RequestId, PendingRelay>,
     pending_bytes: usize,
     request_count: u32,
+    /// The writes that were relayed since the last commit.
+    recent_writes: BTreeMap<PrincipalId, u32>,
+    total_recent_writes: u32,
 }
 
 impl Relays {
@@ -44,6 +51,33 @@ impl Relays {
         }
         self.pending_bytes = 0;
         std::mem::take(&mut self.pending).into_values().map(|relay| relay.requester).collect()
+    }
+
+    pub fn reset_recent_writes(&mut self) {
+        self.recent_writes.clear();
+        self.total_recent_writes = 0;
+    }
+
+    /// Counts `transaction` toward the limits of the current block, or refuses it.
+    pub fn charge_request(
+        &mut self,
+        view: &View,
+        principal: PrincipalId,
+        transaction: &SignedTransaction,
+    ) -> Result<(), Error> {
+        let budget = view.state.get_parameters().budget;
+        let convert_to_writes = |block_count| budget.get_block_writes().saturating_mul(block_count);
+        let principal_writes = self.recent_writes.entry(principal).or_default();
+        if *principal_writes >= convert_to_writes(PRINCIPAL_LIMIT_BLOCKS)
+            || self.total_recent_writes >= convert_to_writes(TOTAL_LIMIT_BLOCKS)
+        {
+            let reason = "this node has relayed as many writes as the leader can queue".to_owned();
+            return Err(Error::Overloaded { reason, retry_after_ms: 400 });
+        }
+        let write_count = budget.count_writes(transaction.get_footprint());
+        *principal_writes += write_count;
+        self.total_recent_writes += write_count;
+        Ok(())
     }
 
     /// Returns the ID under which to send `transaction`. `height` is the committed one.

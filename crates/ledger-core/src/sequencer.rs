@@ -14,7 +14,7 @@ use crate::forwarding::{Forwarder, Received};
 use crate::leader::{Leader, Step, confirm_upload, refuse_request};
 use crate::preview::extend_prefix;
 use crate::unpublished::{Divergence, Unpublished};
-use crate::{BlockRecord, Command, Output, PerClass, View};
+use crate::{BlockRecord, Command, CpuClock, Output, PerClass, View};
 
 /// Small blocks can be slow to execute, so the log's size alone does not bound a restart's replay.
 const MAX_REPLAY_DURATION: Duration = Duration::from_secs(120);
@@ -57,6 +57,7 @@ pub struct Sequencer {
     is_log_recovered: bool,
     /// The key and the value of `inject_divergence`.
     corruption: Option<(String, Vec<u8>)>,
+    read_cpu_clock: CpuClock,
     outputs: VecDeque<Output>,
 }
 
@@ -80,8 +81,14 @@ impl Sequencer {
             replay_duration: Duration::ZERO,
             is_log_recovered: false,
             corruption: None,
+            read_cpu_clock: || Time::ZERO,
             outputs: VecDeque::new(),
         }
+    }
+
+    /// Lets later terms limit the processor time of clients' transactions. By default they take none.
+    pub fn set_cpu_clock(&mut self, read_cpu_clock: CpuClock) {
+        self.read_cpu_clock = read_cpu_clock;
     }
 
     /// `recorded_digests` are results that may have been published before this node's restart. If the
@@ -327,7 +334,7 @@ impl Sequencer {
         let is_ready =
             self.unpublished.as_ref().is_some_and(|it| it.is_view_confirmed && !it.has_block());
         if let Some(term) = self.won_term.take_if(|_| is_ready) {
-            self.leader = Some(Leader::new(now, term, &self.view.state));
+            self.leader = Some(Leader::new(now, term, &self.view.state, self.read_cpu_clock));
             self.publish(|view| (view.leader, view.leading_term) = (Some(view.node), Some(term)));
         }
     }

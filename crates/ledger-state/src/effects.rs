@@ -217,6 +217,7 @@ impl BlockEffects {
         }
         let intake = self.intake.get_or_init(|| Intake::new(&self.state));
         let move_bytes = intake.count_move_bytes(&self.state, lease);
-        FeedBlock { height: self.get_height(), events, move_bytes }
+        let copy_bytes = self.state.get_copy_quotas().checkpoint_bytes;
+        FeedBlock { height: self.get_height(), events, move_bytes, copy_bytes }
     }
 }

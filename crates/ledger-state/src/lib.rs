@@ -6,6 +6,7 @@
 mod admission;
 mod allowances;
 mod contents;
+mod copy_quotas;
 mod delegation;
 mod effects;
 mod execute;
@@ -32,6 +33,7 @@ mod token_rights;
 mod usage;
 mod watches;
 
+pub use copy_quotas::CopyQuotas;
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
 pub use execute::{BlockPrefix, PendingBlock};
 pub use genesis::check_import;

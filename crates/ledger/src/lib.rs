@@ -16,6 +16,7 @@ mod offline;
 mod operations;
 mod prefault;
 mod published_digest;
+mod relay_queue;
 mod runtimes;
 mod sequencer_thread;
 mod session_driver;

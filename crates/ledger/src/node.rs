@@ -67,6 +67,7 @@ pub fn run_ledger(
     let (digest_file, recorded_digests) =
         DigestFile::open(&config.data_dir, first_state_hash, !storage.is_empty())?;
     sequencer.expect_digests(&recorded_digests);
+    sequencer.set_cpu_clock(leasehold_os::read_thread_clock);
 
     let core_count = thread::available_parallelism()?.get();
     let client_thread_count = (core_count / 4).clamp(2, 8);

@@ -20,10 +20,12 @@ use tokio::sync::watch;
 use crate::NodeHandle;
 use crate::disposal::Disposal;
 use crate::published_digest::DigestFile;
+use crate::relay_queue::RelayQueue;
 
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
+const MAX_WAIT: Duration = Duration::from_secs(60);
 
 pub(crate) enum Input {
     /// For an entry, the sender gets `Sequencer::get_digest` when the event has been handled.
@@ -91,6 +93,7 @@ pub(crate) struct SequencerThread {
     node: NodeHandle,
     sequencer: Sequencer,
     input_sender: Sender<Input>,
+    relay_queue: RelayQueue,
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
     view_disposal: Disposal<Arc<View>>,
@@ -106,6 +109,7 @@ impl SequencerThread {
             node,
             sequencer,
             input_sender,
+            relay_queue: RelayQueue::default(),
             snapshot_thread: None,
             written_snapshot: None,
             view_disposal: Disposal::start(),
@@ -117,34 +121,54 @@ impl SequencerThread {
     /// Returns only if the node must stop.
     pub fn run(mut self, inputs: Receiver<Input>, commands: Receiver<Command>) -> anyhow::Error {
         loop {
-            let deadline = self.sequencer.get_deadline().unwrap_or(Time::MAX);
-            let timeout = deadline - read_clock();
-            if timeout.is_zero() && inputs.is_empty() {
-                for command in commands.try_iter().take(commands.len()) {
-                    self.sequencer.handle_command(read_clock(), command);
-                }
-                self.handle_timeout();
-            } else {
-                select_biased! {
-                    recv(inputs) -> input => {
-                        if let Err(error) = self.handle_input(input.expect("self has a sender")) {
-                            return error;
-                        }
-                    }
-                    recv(commands) -> command => {
-                        let command = command.expect("the node has a sender");
-                        self.sequencer.handle_command(read_clock(), command);
-                    }
-                    default(timeout.min(Duration::from_secs(60))) => {}
-                }
+            if let Err(error) = self.run_turn(&inputs, &commands) {
+                return error;
             }
-            self.dispatch_outputs();
         }
+    }
+
+    /// Once the deadline has passed, only the messages that are already queued precede it.
+    fn run_turn(
+        &mut self,
+        inputs: &Receiver<Input>,
+        commands: &Receiver<Command>,
+    ) -> anyhow::Result<()> {
+        let timeout = self.sequencer.get_deadline().unwrap_or(Time::MAX) - read_clock();
+        if timeout.is_zero() {
+            for input in inputs.try_iter().take(inputs.len()) {
+                self.handle_input(input)?;
+                self.dispatch_outputs();
+            }
+            for command in commands.try_iter().take(commands.len()) {
+                self.sequencer.handle_command(read_clock(), command);
+            }
+            self.handle_timeout();
+        } else {
+            let max_wait = if self.relay_queue.is_empty() { MAX_WAIT } else { Duration::ZERO };
+            select_biased! {
+                recv(inputs) -> input => self.handle_input(input.expect("self has a sender"))?,
+                recv(commands) -> command => {
+                    let command = command.expect("the node has a sender");
+                    self.sequencer.handle_command(read_clock(), command);
+                    // The two alternate, so that neither starves the other.
+                    self.handle_relayed_submission()?;
+                }
+                default(timeout.min(max_wait)) => self.handle_relayed_submission()?,
+            }
+        }
+        self.dispatch_outputs();
+        Ok(())
+    }
+
+    fn handle_relayed_submission(&mut self) -> anyhow::Result<()> {
+        let Some(event) = self.relay_queue.pop_event() else { return Ok(()) };
+        Ok(self.sequencer.handle_event(read_clock(), event)?)
     }
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
         match input {
             Input::Event(event, digest_sender) => {
+                let Some(event) = self.relay_queue.divert_event(event) else { return Ok(()) };
                 if let Event::Leading { .. } | Event::Following { .. } | Event::Recovered = event {
                     let height = self.sequencer.get_view().get_height();
                     tracing::info!(?event, %height, "the node's role changed");

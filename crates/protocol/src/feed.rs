@@ -19,6 +19,9 @@ pub struct FeedBlock {
     /// The grants that other leases can take from this one now, as counted by `count_grant_bytes`.
     /// A draining executor keeps serving the rest of its delegations.
     pub move_bytes: u64,
+    /// The ledger copies a delegation's values for each checkpoint, and has memory for this many
+    /// bytes per block. A checkpoint spends at least its share of them as a share of the credits.
+    pub copy_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

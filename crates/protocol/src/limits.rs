@@ -40,6 +40,8 @@ pub const MAX_SCOPE_PREFIXES: usize = 64;
 pub const MAX_TRANSACTION_BYTES: usize = 1024 * 1024;
 /// Everything in a commit except record values, for its one largest possible checkpoint.
 pub const MAX_CHECKPOINT_OVERHEAD_BYTES: usize = 20 * 1024;
+/// The values of the delegations that the ledger has time to checkpoint in one block.
+pub const MAX_CHECKPOINT_COPY_BYTES: u64 = 192 * 1024 * 1024;
 
 pub const MAX_MODULE_BYTES: usize = 512 * 1024;
 /// A module is stored in parts of this size, and one read returns at most the rest of a part.

@@ -77,7 +77,9 @@ impl InputSender {
     }
 
     pub(crate) fn send_message(&self, from: NodeIndex, message: Message) {
-        if self.queued_message_count.load(Ordering::Relaxed) < MAX_QUEUED_MESSAGES {
+        // Clients determine the number of forwarded messages, so those leave room for the others.
+        let max_count = MAX_QUEUED_MESSAGES * if message.is_forwarded() { 1 } else { 2 };
+        if self.queued_message_count.load(Ordering::Relaxed) < max_count {
             self.queued_message_count.fetch_add(1, Ordering::Relaxed);
             self.send(Input::Message(from, message));
         }

@@ -17,7 +17,9 @@ use crate::files::lock;
 
 /// Queued messages join one frame until it has this size.
 const FRAME_BATCH_BYTES: usize = 64 << 10;
-const QUEUE_LENGTH: usize = 1024;
+const QUEUE_LENGTH: usize = 2048;
+/// Clients determine the number of forwarded messages, so those leave room for the others.
+const FORWARDED_QUEUE_LENGTH: usize = QUEUE_LENGTH / 2;
 /// An append is dropped behind this many messages, because Raft repeats it anyway. For one with
 /// entries only its own kind counts, because its loss makes the peer reject all later ones.
 const APPEND_QUEUE_LENGTH: usize = 64;
@@ -67,6 +69,7 @@ impl Queue {
             None => QUEUE_LENGTH - self.sender.capacity(),
         };
         if (!message.is_append() || queued_count < APPEND_QUEUE_LENGTH)
+            && (!message.is_forwarded() || queued_count < FORWARDED_QUEUE_LENGTH)
             && let Ok(permit) = self.sender.try_reserve()
             && append_key.is_none_or(|key| lock(&self.unsent_appends).insert(key))
         {

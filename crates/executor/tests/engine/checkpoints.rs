@@ -343,3 +343,30 @@ fn commits_a_growing_checkpoint_with_the_credit_that_it_asks_for() {
         assert!(lag < 10, "{lag} transactions are uncommitted");
     }
 }
+
+#[test]
+fn spends_credit_on_the_bytes_that_the_ledger_copies_for_a_small_patch() {
+    const MATCH_COUNT: usize = 100;
+    const VALUE_BYTES: usize = 60_000;
+    let mut fixture = Fixture::new();
+    fixture.submit(Body::SetQuota(QuotaChange::Chain(512 << 20))).unwrap();
+    let mut matches = open_matches(&mut fixture, &[1; MATCH_COUNT]);
+    run_tick(&mut fixture, &mut matches, VALUE_BYTES);
+    fixture.run_blocks(10);
+    // The credit is half of a block.
+    let max_count = fixture.state.get_copy_quotas().checkpoint_bytes as usize / 2 / VALUE_BYTES;
+    assert!(max_count < MATCH_COUNT * 2 / 3);
+    let increment = encode_operations(&[Operation::Patch { record: 0, offset: 0, bytes: b"1" }]);
+    for (_, writer) in &mut matches {
+        fixture.apply(writer, &increment).unwrap();
+    }
+    let mut previous_count = 0;
+    for _ in 0..4 {
+        fixture.run_blocks(1);
+        let count =
+            matches.iter().filter(|it| fixture.get_info(it.0).committed_sequence == 2).count();
+        assert!(count - previous_count <= max_count, "{count} matches committed");
+        previous_count = count;
+    }
+    assert_eq!(previous_count, MATCH_COUNT);
+}

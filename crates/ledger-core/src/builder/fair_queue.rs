@@ -44,8 +44,8 @@ pub(super) struct FairQueue<T> {
     heads: BTreeSet<(u64, PrincipalId)>,
     virtual_time: u64,
     write_count: u32,
-    /// The cost of the items that failed in the current block. They use no budget, so only these
-    /// counts bound the time that they take.
+    /// The cost of the items that failed in the current block. They use no budget, so these counts
+    /// bound their number.
     failed_writes: BTreeMap<PrincipalId, u32>,
     total_failed_writes: u32,
 }
@@ -122,8 +122,13 @@ impl<T> FairQueue<T> {
         Rejected { item: queued.item, retry_delay }
     }
 
-    /// Removes the next item in fair order that `allowance` permits.
-    pub fn pop_item(&mut self, allowance: Allowance) -> Option<Queued<T>> {
+    /// Removes the next item in fair order that `allowance` permits, among the principals for
+    /// which `is_admitted` holds.
+    pub fn pop_item(
+        &mut self,
+        allowance: Allowance,
+        is_admitted: impl Fn(PrincipalId) -> bool,
+    ) -> Option<Queued<T>> {
         if allowance.write_count == 0 || self.total_failed_writes >= 2 * self.block_writes {
             return None;
         }
@@ -133,7 +138,8 @@ impl<T> FairQueue<T> {
         let fits = |principal: &PrincipalId| {
             self.flows[principal].items[0].write_count <= allowance.write_count
         };
-        let mut candidates = self.heads.iter().map(|(_, principal)| *principal).filter(may_fail);
+        let principals = self.heads.iter().map(|(_, principal)| *principal);
+        let mut candidates = principals.filter(|it| may_fail(it) && is_admitted(*it));
         let principal = if allowance.may_skip {
             candidates.find(fits)
         } else {
@@ -177,7 +183,10 @@ mod tests {
     }
 
     fn pop_items(queue: &mut FairQueue<u32>, count: usize) -> Vec<u32> {
-        std::iter::from_fn(|| queue.pop_item(ANY)).take(count).map(|queued| queued.item).collect()
+        std::iter::from_fn(|| queue.pop_item(ANY, |_| true))
+            .take(count)
+            .map(|queued| queued.item)
+            .collect()
     }
 
     #[test]
@@ -213,8 +222,11 @@ mod tests {
         queue.push_item(Time::ZERO, PrincipalId(1), 2, 1);
         push_items(&mut queue, 2, 3);
         assert_eq!(pop_items(&mut queue, 1), [2]);
-        assert!(queue.pop_item(Allowance { write_count: 1, may_skip: false }).is_none());
-        assert_eq!(queue.pop_item(Allowance { write_count: 1, may_skip: true }).unwrap().item, 2);
+        assert!(queue.pop_item(Allowance { write_count: 1, may_skip: false }, |_| true).is_none());
+        assert_eq!(
+            queue.pop_item(Allowance { write_count: 1, may_skip: true }, |_| true).unwrap().item,
+            2
+        );
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod commit_queue;
 mod fair_queue;
 mod leases;
 mod shares;
+mod work_meter;
 mod write_credits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,8 @@ use leasehold_protocol::{
     Block, Body, Demand, Error, LeaseId, Parameters, Part, PrincipalId, Receipt, SignedTransaction,
     StateHash, Time, TransactionId,
 };
+pub use work_meter::CpuClock;
+use work_meter::WorkMeter;
 pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;
 
@@ -141,6 +144,7 @@ pub(crate) struct Builder {
     queues: BTreeMap<Class, FairQueue<SignedTransaction>>,
     commits: CommitQueue,
     credits: WriteCredits,
+    meter: WorkMeter,
     /// The guaranteed writes that each class has not used, while it has had a backlog.
     deficits: PerClass<u32>,
     /// A moving average of the writes per block that each of `queues` supplied.
@@ -153,7 +157,7 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub fn new(parameters: Parameters) -> Self {
+    pub fn new(parameters: Parameters, read_cpu_clock: CpuClock) -> Self {
         let block_writes = parameters.budget.get_block_writes();
         let classes = [Class::Control, Class::Resume, Class::Join, Class::Delegate, Class::Direct];
         Self {
@@ -161,6 +165,7 @@ impl Builder {
             queues: classes.map(|class| (class, FairQueue::new(block_writes))).into(),
             commits: CommitQueue::new(block_writes),
             credits: WriteCredits::default(),
+            meter: WorkMeter::new(read_cpu_clock),
             deficits: PerClass::default(),
             average_writes: PerClass::default(),
             backlog_writes: 0,
@@ -282,6 +287,7 @@ impl Builder {
             queued_writes: PerClass::default(),
         };
         self.queues.values_mut().for_each(FairQueue::reset_failures);
+        self.meter.begin_block(state);
         self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
         self.apply_reconfigurations(&mut block);
         let renewal_writes = self.apply_renewals(&mut block) + self.reserve_renewals(&mut block);

@@ -125,9 +125,13 @@ impl Builder {
     fn serve_queue(&mut self, block: &mut OpenBlock, class: Class, allowance: Allowance) -> u32 {
         let Some(queue) = self.queues.get_mut(&class) else { return 0 };
         let mut rest = allowance;
-        while let Some(queued) = queue.pop_item(rest) {
+        while let Some(queued) = queue.pop_item(rest, |it| self.meter.admits_flow((class, it))) {
             let remaining_writes = block.pending.get_remaining_writes();
+            let old_copied_bytes = block.pending.get_state().get_copied_bytes();
+            let start_time = self.meter.read_cpu_time();
             let result = block.pending.apply_transaction(&queued.item);
+            let copied_bytes = block.pending.get_state().get_copied_bytes() - old_copied_bytes;
+            self.meter.charge_flow((class, queued.principal), start_time, copied_bytes);
             if result.is_err() {
                 queue.record_failure(queued.principal, queued.write_count);
             }

@@ -4,6 +4,7 @@ mod agreement;
 mod bundles;
 mod fixture;
 mod leases;
+mod metering;
 mod refusals;
 mod scheduling;
 mod sequencing;

@@ -58,7 +58,8 @@ impl PendingBlock {
             while quota > 0
                 && let Some(subject) = self.take_due_task(task)
             {
-                quota = quota.saturating_sub(1 + self.run_task(task, &subject));
+                let work = self.meter_payments(|block| block.run_task(task, &subject));
+                quota = quota.saturating_sub(1 + work);
             }
         }
     }

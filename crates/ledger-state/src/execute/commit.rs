@@ -70,7 +70,7 @@ impl PendingBlock {
         let event = LeaseEvent::Committed { id, expiry_height, failures: failures.clone() };
         self.log.push_event(lease, event);
         for (checkpoint, prepared) in accepted {
-            self.store_checkpoint(checkpoint, prepared);
+            self.meter_payments(|block| block.store_checkpoint(checkpoint, prepared));
         }
         Ok(if failures.is_empty() { Effect::Done } else { Effect::Batch { failures } })
     }

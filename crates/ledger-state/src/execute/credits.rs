@@ -7,16 +7,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::{
-    BlockVersion, Error, PrincipalId, RecordCredit, decode_balance, encode_balance, iterate_credits,
+    BlockVersion, DelegationNumber, Error, PrincipalId, RecordCredit, decode_balance,
+    encode_balance, iterate_credits,
 };
 
 use super::PendingBlock;
+use super::settlement::PAYMENT_PAGE_BYTES;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldCredit;
-use crate::records::{RecordReader, RecordWrite};
+use crate::records::{RecordReader, RecordView, RecordWrite};
+use crate::tables::tasks::Task;
 
 impl State {
+    /// Returns the delegation for which a credit to the record must wait.
+    fn find_awaited_origin(&self, view: &RecordView<'_>) -> Option<DelegationNumber> {
+        let holder =
+            view.holder.filter(|row| row.get_outcome().is_none() || self.has_due_refunds(row));
+        holder.map(|row| row.assignment.origin)
+    }
+
     /// Refuses the credits and deposits among `operations` if a target's held amount could exceed the
     /// 64 bits in which reads report it.
     pub(super) fn check_held_amounts(
@@ -60,12 +70,41 @@ impl PendingBlock {
             let key =
                 if is_allowed { target } else { row.lineage.table.get_keys().get_key(source) };
             let key = self.state.find_remainder_target(row, key).unwrap_or(key);
-            self.pay_credit(owner, key, amount);
+            if !self.queue_final_credit(row, key, amount) {
+                self.pay_credit(owner, key, amount);
+            }
         }
         let growth = self.state.header.usage.get_total_bytes().saturating_sub(old_bytes);
         if growth > 0 && self.state.uses_rules_of(BlockVersion::Five) {
             self.state.use_credit_reserves(owner, growth);
         }
+    }
+
+    /// Leaves a credit to a large record to a later block, if this one has used its payment quota.
+    /// Returns whether it did.
+    fn queue_final_credit(&mut self, row: &Delegation, key: &str, amount: u64) -> bool {
+        if self.payment_quota > 0 || amount == 0 || !self.state.uses_rules_of(BlockVersion::Five) {
+            return false;
+        }
+        let key = &self.state.resolve_credit_target(key).to_owned();
+        let view = RecordReader::new(&self.state).read_record(key);
+        let is_large = view.value.is_some_and(|value| value.len() >= PAYMENT_PAGE_BYTES);
+        if !is_large || self.state.find_awaited_origin(&view).is_some() {
+            return false;
+        }
+        let (origin, held) =
+            (row.assignment.origin, self.add_credit(row.lineage.owner, key, amount.into()));
+        self.state.store_held_credit(key, &held, Some(origin));
+        self.schedule_settlement(Task::Settle, origin);
+        self.log.push_write(key);
+        self.created_work += 1;
+        true
+    }
+
+    /// Returns the held credit of `key` with `amount` more, and does not store it.
+    fn add_credit(&self, payer: PrincipalId, key: &str, amount: u128) -> HeldCredit {
+        let held = self.state.find_held_credit(key).unwrap_or(HeldCredit { payer, amount: 0 });
+        HeldCredit { amount: held.amount + amount, ..held }
     }
 
     /// Follows the unlocking of `key` by a checkpoint of `row`.
@@ -94,10 +133,7 @@ impl PendingBlock {
         let amount = amount.into();
         if amount > 0 {
             let key = &self.state.resolve_credit_target(key).to_owned();
-            let mut held =
-                self.state.find_held_credit(key).unwrap_or(HeldCredit { payer, amount: 0 });
-            held.amount += amount;
-            self.apply_or_defer_credit(key, held);
+            self.apply_or_defer_credit(key, self.add_credit(payer, key, amount));
             self.log.push_write(key);
             self.created_work += 1;
         }
@@ -117,9 +153,7 @@ impl PendingBlock {
 
     fn apply_or_defer_credit(&mut self, key: &str, mut held: HeldCredit) {
         let view = RecordReader::new(&self.state).read_record(key);
-        let holder = (view.holder)
-            .filter(|row| row.get_outcome().is_none() || self.state.has_due_refunds(row));
-        let awaited = holder.map(|row| row.assignment.origin);
+        let awaited = self.state.find_awaited_origin(&view);
         if awaited.is_none()
             && let Some(balance) = decode_balance(view.value).filter(|&it| it < u64::MAX)
         {
@@ -137,6 +171,7 @@ impl PendingBlock {
         let (value, version) = (encode_balance(view.value, balance), self.get_version());
         let withholders = self.state.list_private_holders(key, &view).into_iter();
         let origins = Vec::from_iter(withholders.map(|row| row.assignment.origin));
+        self.rewritten_page_count += value.len() / PAYMENT_PAGE_BYTES;
         self.state.store_records(&[RecordWrite { key, value: Some(&value), version, payer }]);
         origins.into_iter().for_each(|origin| self.state.maps.private.withhold_key(key, origin));
         self.log.push_write(key);

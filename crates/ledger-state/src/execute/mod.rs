@@ -76,6 +76,8 @@ pub struct PendingBlock {
     payment_quota: usize,
     /// The same for the payments that transactions need before their own operations.
     prerequisite_quota: usize,
+    /// The full pages of the records that payments have rewritten: see [`settlement`].
+    rewritten_page_count: usize,
     /// The keys under prefixes that this block has taken without a charge: see [`prefixes`].
     prefix_key_count: usize,
     /// False while executing a block that a leader has built.
@@ -130,6 +132,7 @@ impl PendingBlock {
             },
             payment_quota: state.get_payment_quota(),
             prerequisite_quota: state.get_payment_quota(),
+            rewritten_page_count: 0,
             prefix_key_count: 0,
             bundler: Bundler::new(state.get_parameters().budget),
             state,

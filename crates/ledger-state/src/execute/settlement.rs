@@ -23,6 +23,8 @@ use crate::tables::tasks::Task;
 
 /// A payment takes 2 to 5 µs.
 const BLOCK_PAYMENTS: usize = 8192;
+/// A payment rewrites its whole record, so it counts once more for each of these.
+pub(super) const PAYMENT_PAGE_BYTES: usize = 4096;
 /// The refunds that one transaction may run before its own operations. It covers the refunds and
 /// the deposits of two delegations, and bounds the work of a transaction that is then refused.
 const TRANSACTION_PAYMENTS: usize = 4 * MAX_REFUNDS;
@@ -96,6 +98,18 @@ impl PendingBlock {
         self.state.append_refunds(lineage, refunds);
     }
 
+    /// Runs `step`, and deducts the large records that its payments rewrite from the block's quota.
+    /// It is for the work that the leader cannot meter, because no client's transaction does it.
+    pub(super) fn meter_payments<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> T {
+        let old_page_count = self.rewritten_page_count;
+        let result = step(self);
+        if self.state.uses_rules_of(BlockVersion::Five) {
+            let page_count = self.rewritten_page_count - old_page_count;
+            self.payment_quota = self.payment_quota.saturating_sub(page_count);
+        }
+        result
+    }
+
     /// Follows the outcome of `row`.
     pub(super) fn start_settlement(&mut self, row: &Delegation, outcome: &Outcome) {
         let has_current_rules = self.state.uses_rules_of(BlockVersion::Four);
@@ -134,10 +148,11 @@ impl PendingBlock {
                 ));
                 let row = self.state.delegations.get_row(self.state.find_latest_number(origin).0);
                 self.payment_quota -= 1;
-                match row.filter(|row| self.state.has_due_refunds(row)).cloned() {
-                    Some(row) => self.run_refunds(&row),
-                    None => self.apply_waiting_credits(origin),
-                }
+                let row = row.filter(|row| self.state.has_due_refunds(row)).cloned();
+                self.meter_payments(|block| match row {
+                    Some(row) => block.run_refunds(&row),
+                    None => block.apply_waiting_credits(origin),
+                });
             }
         }
     }
@@ -286,7 +301,7 @@ impl PendingBlock {
         }
     }
 
-    fn schedule_settlement(&mut self, task: Task, origin: DelegationNumber) {
+    pub(super) fn schedule_settlement(&mut self, task: Task, origin: DelegationNumber) {
         self.schedule_task(task, self.get_height(), &origin.0.to_be_bytes());
     }
 }

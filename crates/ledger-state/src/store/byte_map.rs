@@ -18,6 +18,8 @@ pub struct ByteMap {
     root: Arc<Node>,
     entry_count: usize,
     digest: Digest,
+    /// The total size of the pages that changes have copied because a clone shared them.
+    copied_bytes: u64,
 }
 
 /// Looks keys up, and skips the search for the page while they are close to each other.
@@ -41,6 +43,7 @@ impl ByteMap {
             root: Node::build_tree(pages),
             entry_count,
             digest,
+            copied_bytes: 0,
         })
     }
 
@@ -50,6 +53,10 @@ impl ByteMap {
 
     pub fn get_digest(&self) -> Digest {
         self.digest
+    }
+
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.copied_bytes
     }
 
     pub fn iterate_pages(&self) -> impl Iterator<Item = &Page> {
@@ -93,7 +100,7 @@ impl ByteMap {
     ) {
         let mut changes = changes.into_iter().peekable();
         while let Some(&(first_key, _)) = changes.peek() {
-            Node::update_page(&mut self.root, first_key, |page| {
+            self.copied_bytes += Node::update_page(&mut self.root, first_key, |page| {
                 let mut next = changes.next();
                 while let Some((key, value)) = next {
                     let position = page.find_key(key);

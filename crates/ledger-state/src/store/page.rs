@@ -44,6 +44,10 @@ impl Page {
         self.ends.is_empty()
     }
 
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.data.len()
+    }
+
     pub fn is_overfull(&self) -> bool {
         self.len() > MAX_ENTRIES || (self.len() > 1 && self.data.len() > MAX_BYTES)
     }

@@ -64,9 +64,11 @@ impl Node {
         }))
     }
 
-    /// Lets `update` change the leaf in which `key` belongs, and then rebalances.
-    pub fn update_page(root: &mut Arc<Self>, key: &[u8], update: impl FnOnce(&mut Page)) {
-        Arc::make_mut(root).update_subtree(key, update);
+    /// Lets `update` change the leaf in which `key` belongs, and then rebalances. Returns the size
+    /// of the shared pages on the path, which it has copied.
+    pub fn update_page(root: &mut Arc<Self>, key: &[u8], update: impl FnOnce(&mut Page)) -> u64 {
+        let copied_bytes =
+            Self::count_shared_bytes(root) + Arc::make_mut(root).update_subtree(key, update);
         while root.page.is_overfull() {
             let mut parent = Self::default();
             parent.insert_child(0, std::mem::take(Arc::make_mut(root)));
@@ -76,6 +78,11 @@ impl Node {
         while let [only_child] = &root.children[..] {
             *root = only_child.clone();
         }
+        copied_bytes
+    }
+
+    fn count_shared_bytes(node: &Arc<Self>) -> u64 {
+        if Arc::strong_count(node) > 1 { node.page.count_bytes() as u64 } else { 0 }
     }
 
     fn is_leaf(&self) -> bool {
@@ -86,13 +93,15 @@ impl Node {
         self.page.find_key_from(1, key).unwrap_or_else(|next| next - 1)
     }
 
-    fn update_subtree(&mut self, key: &[u8], update: impl FnOnce(&mut Page)) {
+    fn update_subtree(&mut self, key: &[u8], update: impl FnOnce(&mut Page)) -> u64 {
         if self.is_leaf() {
-            return update(&mut self.page);
+            update(&mut self.page);
+            return 0;
         }
         let index = self.find_child(key);
+        let mut copied_bytes = Self::count_shared_bytes(&self.children[index]);
         let child = Arc::make_mut(&mut self.children[index]);
-        child.update_subtree(key, update);
+        copied_bytes += child.update_subtree(key, update);
         if child.page.is_overfull() {
             self.split_child(index);
         } else if child.page.is_empty() {
@@ -106,6 +115,7 @@ impl Node {
             let child = self.remove_child(index);
             Arc::make_mut(&mut self.children[index - 1]).page.append_page(&child.page);
         }
+        copied_bytes
     }
 
     /// A large value can leave one half overfull, so this recurses.

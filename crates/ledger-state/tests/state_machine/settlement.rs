@@ -186,3 +186,45 @@ fn request_that_abandons_more_refunds_than_it_may_run_succeeds_on_its_retry() {
         assert!(pools.iter().all(|pool| read_balance(&ledger, pool) == (0, 0)));
     }
 }
+
+#[test]
+fn final_credits_to_large_records_are_spread_over_blocks() {
+    const MATCH_COUNT: usize = 40;
+    const CREDIT_COUNT: usize = 100;
+    let mut ledger = create_funded_ledger();
+    let targets = Vec::from_iter((0..MATCH_COUNT * CREDIT_COUNT).map(|it| format!("large/{it}")));
+    let put = [Operation::Put { record: 0, value: &[0; 32 * 1024] }];
+    for keys in targets.chunks(80) {
+        let writes = keys.iter().map(|key| (OWNER, create_write(&[key], &put)));
+        assert!(ledger.submit_all(writes.collect()).iter().all(Result::is_ok));
+        ledger.advance_blocks(1);
+    }
+    let mut games = Vec::new();
+    for index in 0..MATCH_COUNT {
+        let pool = format!("pool/{index}");
+        ledger.submit(OWNER, create_deposit("bank", -(CREDIT_COUNT as i64))).unwrap();
+        ledger.submit(OWNER, create_deposit(&pool, CREDIT_COUNT as i64)).unwrap();
+        games.push(ledger.delegate_keys(&pool, &[&pool]));
+        ledger.advance_blocks(1);
+    }
+    let finish = |(game, targets): (&Assignment, &[String])| {
+        let credits = Vec::from_iter(targets.iter().map(|target| create_credit(0, target, 1)));
+        let ending = Ending::FinishedWithCredits {
+            result: Default::default(),
+            credits: encode_operations(&credits),
+        };
+        ledger.create_update(game.number, "\0\0\0\0\0\0\0\0", Some(ending))
+    };
+    let checkpoints = games.iter().zip(targets.chunks(CREDIT_COUNT)).map(finish).collect();
+    ledger.submit_batch(EXECUTOR, ledger.create_commit(games[0].lease, checkpoints)).unwrap();
+
+    let mut held_count = targets.len() as u64;
+    for _ in 0..5 {
+        let previous_count = std::mem::replace(&mut held_count, audit_block(&ledger));
+        // The quota covers 1,024 of these, and the step that exhausts it is completed.
+        assert!(previous_count - held_count <= 1024 + CREDIT_COUNT as u64, "{held_count} are held");
+        ledger.advance_blocks(1);
+    }
+    assert_eq!(held_count, 0);
+    assert!(targets.iter().all(|target| read_balance(&ledger, target) == (1, 0)));
+}

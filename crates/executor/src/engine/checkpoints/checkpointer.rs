@@ -3,7 +3,9 @@
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::{BLOCK_TIME, MAX_COMMIT_VALIDITY_BLOCKS, MAX_LEASE_TTL_BLOCKS};
+use leasehold_protocol::limits::{
+    BLOCK_TIME, MAX_CHECKPOINT_COPY_BYTES, MAX_COMMIT_VALIDITY_BLOCKS, MAX_LEASE_TTL_BLOCKS,
+};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
     Body, Budget, Checkpoint, Commit, Height, LeaseId, PerSize, SizeClass, Time, Transaction,
@@ -15,7 +17,7 @@ use rand::rngs::StdRng;
 use super::commits::{Commits, SentCheckpoint, SentCommit, find_priority};
 use super::modeler::{Modeler, PUBLICATION_VALIDITY_BLOCKS};
 use super::pacer::Pacer;
-use super::packer::{CheckpointSize, Packer, count_minimum_writes};
+use super::packer::{CheckpointSize, Packer, count_copy_milliwrites, count_minimum_writes};
 use crate::engine::clients::gate::{Gate, Gates};
 use crate::engine::ledger::lease::Renewal;
 use crate::engine::ledger::model_reader::ModelReader;
@@ -55,6 +57,8 @@ pub(in crate::engine) struct CommitContext<'a> {
     pub lease: LeaseId,
     /// The last block that the executor has processed.
     pub height: Height,
+    /// That of the last `FeedBlock`.
+    pub copy_bytes: u64,
     pub is_draining: bool,
     pub utilization_percent: u8,
     pub config: &'a EngineConfig,
@@ -442,7 +446,15 @@ impl Checkpointer {
         if context.delegations.schedule.is_ending(index) {
             checkpoint.ending.get_or_insert(delegation.move_ending.clone());
         }
-        let size = CheckpointSize::new(&checkpoint);
+        // A delegation has one final checkpoint, so those cost the ledger time but little memory.
+        let is_final = checkpoint.ending.is_some();
+        let copy_bytes = if is_final { MAX_CHECKPOINT_COPY_BYTES } else { context.copy_bytes };
+        // A fence alone changes no record, and its demand has a fixed cost.
+        let byte_count = if is_fence { 0 } else { delegation.count_copied_bytes() };
+        let size = CheckpointSize::new(
+            &checkpoint,
+            count_copy_milliwrites(&budget, byte_count, copy_bytes),
+        );
         let milliwrites = size.count_milliwrites(&budget);
         if !is_fence {
             context.delegations.schedule.set_cost(index, milliwrites);
@@ -500,7 +512,8 @@ impl Checkpointer {
             true => Duration::ZERO,
             false => uplink.estimate_upload_time(byte_count, assumes_slow_link),
         };
-        let Packer { checkpoints, states, mut barriers, .. } = std::mem::take(&mut plan.packer);
+        let Packer { checkpoints, states, mut barriers, copy_milliwrites, .. } =
+            std::mem::take(&mut plan.packer);
         // The ledger infers a checkpoint's term from `reference_height`. One that was packed before
         // its delegation left would therefore be accepted if the delegation has returned since.
         let (mut checkpoints, states): (Vec<_>, Vec<_>) = (checkpoints.into_iter().zip(states))
@@ -550,8 +563,9 @@ impl Checkpointer {
         .sign(&config.key);
         let write_count =
             context.delegations.get_budget().count_writes(transaction.get_footprint());
-        plan.write_count = plan.write_count.saturating_sub(write_count);
-        plan.spent_write_count += write_count;
+        let spent_writes = write_count.max(copy_milliwrites.div_ceil(1000));
+        plan.write_count = plan.write_count.saturating_sub(spent_writes);
+        plan.spent_write_count += spent_writes;
         context.counters.commit_writes += u64::from(write_count);
         context.counters.commit_bytes += transaction.encoding.len() as u64;
         let commit = SentCommit {

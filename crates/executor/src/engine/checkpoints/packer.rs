@@ -35,6 +35,19 @@ pub(in crate::engine) fn count_minimum_writes(budget: &Budget, milliwrites: u32)
     (milliwrites + count_milliwrites(budget, MAX_COMMIT_OVERHEAD_BYTES, 0)).div_ceil(1000)
 }
 
+/// Returns the credit that a checkpoint spends because the ledger copies `byte_count` bytes
+/// of its delegation, however small the delta. `copy_bytes` is the quota of a whole block.
+pub(in crate::engine) fn count_copy_milliwrites(
+    budget: &Budget,
+    byte_count: usize,
+    copy_bytes: u64,
+) -> u32 {
+    let block_milliwrites = u64::from(budget.get_block_writes()) * 1000;
+    let milliwrites = byte_count as u64 * block_milliwrites / copy_bytes.max(1);
+    // It never exceeds the cost of a rewrite, which always fits a block.
+    milliwrites.min(count_milliwrites(budget, byte_count as u32, 0).into()) as u32
+}
+
 /// What one checkpoint adds to a commit.
 #[derive(Clone, Copy)]
 pub(in crate::engine) struct CheckpointSize {
@@ -42,17 +55,20 @@ pub(in crate::engine) struct CheckpointSize {
     /// Without the bytes that name the delegation, which depend on the commit's other ones.
     bytes: u32,
     item_count: u32,
+    copy_milliwrites: u32,
 }
 
 impl CheckpointSize {
-    pub fn new(checkpoint: &Checkpoint) -> Self {
+    pub fn new(checkpoint: &Checkpoint, copy_milliwrites: u32) -> Self {
         let (number, bytes) = (checkpoint.delegation.0, checkpoint.count_listed_bytes() as u32);
-        Self { number, bytes, item_count: checkpoint.count_items() as u32 }
+        Self { number, bytes, item_count: checkpoint.count_items() as u32, copy_milliwrites }
     }
 
     /// Assumes one byte for the delegation. `MAX_COMMIT_OVERHEAD_BYTES` covers a longer first one.
     pub fn count_milliwrites(self, budget: &Budget) -> u32 {
-        count_milliwrites(budget, self.bytes + 1, 1).max(count_item_milliwrites(self.item_count))
+        count_milliwrites(budget, self.bytes + 1, 1)
+            .max(count_item_milliwrites(self.item_count))
+            .max(self.copy_milliwrites)
     }
 }
 
@@ -71,6 +87,8 @@ pub(in crate::engine) struct Packer {
     pub barriers: Vec<Barrier>,
     checkpoint_bytes: u32,
     item_count: u32,
+    /// The ledger does not charge these, so only the executor deducts them from its credit.
+    pub copy_milliwrites: u32,
 }
 
 impl Packer {
@@ -99,6 +117,7 @@ impl Packer {
         self.checkpoint_bytes = self.count_bytes_with(size);
         self.numbers.insert(self.numbers.partition_point(|&it| it < size.number), size.number);
         self.item_count += size.item_count;
+        self.copy_milliwrites += size.copy_milliwrites;
     }
 
     /// A number's varint is its difference from the previous one, so it also shortens the next.
@@ -119,11 +138,9 @@ impl Packer {
     pub fn count_writes_with(&self, budget: &Budget, size: CheckpointSize) -> u32 {
         let count = self.checkpoints.len() as u32 + 1;
         let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.count_bytes_with(size);
-        budget.count_writes(Footprint {
-            bytes,
-            items: self.item_count + size.item_count,
-            delegations: count,
-        })
+        let items = self.item_count + size.item_count;
+        let copy_writes = (self.copy_milliwrites + size.copy_milliwrites).div_ceil(1000);
+        budget.count_writes(Footprint { bytes, items, delegations: count }).max(copy_writes)
     }
 
     /// Returns whether one more checkpoint of `size` would make the commit too large.
@@ -144,6 +161,7 @@ impl Packer {
         let bytes = MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes;
         count_milliwrites(budget, bytes, self.checkpoints.len() as u32)
             .max(count_item_milliwrites(self.item_count))
+            .max(self.copy_milliwrites)
     }
 
     /// Returns whether sealing now would waste almost nothing of at least `target_writes`.

@@ -28,8 +28,9 @@ pub(in crate::engine) struct Feed {
     reported_height: Height,
     /// Received blocks, from `height + 1` on, with their remaining events.
     blocks: VecDeque<(Height, std::vec::IntoIter<LeaseEvent>)>,
-    /// That of the last received block.
+    /// Those of the last received block.
     move_bytes: u64,
+    copy_bytes: u64,
     drain_height: Option<Height>,
 }
 
@@ -63,7 +64,7 @@ impl Feed {
     }
 
     pub fn push_block(&mut self, block: FeedBlock) {
-        self.move_bytes = block.move_bytes;
+        (self.move_bytes, self.copy_bytes) = (block.move_bytes, block.copy_bytes);
         self.blocks.push_back((block.height, block.events.into_iter()));
     }
 
@@ -80,6 +81,10 @@ impl Feed {
     /// Returns that of the last block, whether or not the executor drains.
     pub fn get_block_move_bytes(&self) -> u64 {
         self.move_bytes
+    }
+
+    pub fn get_copy_bytes(&self) -> u64 {
+        self.copy_bytes
     }
 
     pub fn has_pending_blocks(&self) -> bool {

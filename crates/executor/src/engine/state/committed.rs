@@ -102,6 +102,10 @@ impl CommittedState {
         *self = Self { height: self.height, ..Self::new(grant, machine) };
     }
 
+    pub fn get_value_bytes(&self) -> usize {
+        self.records.get_value_bytes()
+    }
+
     pub fn get_charged_bytes(&self) -> usize {
         (self.charged_bytes + self.added_bytes) as usize
     }

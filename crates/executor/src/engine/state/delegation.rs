@@ -19,6 +19,8 @@ use super::timer::{LedgerClock, Timer};
 
 /// The cost of a snapshot without records, in bytes of other work.
 const SNAPSHOT_BYTES: usize = 512;
+/// A record's version and position on the ledger.
+const RECORD_HEADER_BYTES: usize = 16;
 
 /// What a standby keeps of a delegation. The ledger tells it the rest at a promotion.
 #[derive(Serialize, Deserialize)]
@@ -136,6 +138,12 @@ impl Delegation {
     #[inline]
     pub fn get_value_bytes(&self) -> usize {
         self.machine.get_byte_count()
+    }
+
+    /// Returns the size of what the ledger copies for the next checkpoint.
+    pub fn count_copied_bytes(&self) -> usize {
+        self.get_value_bytes().max(self.committed.get_value_bytes())
+            + RECORD_HEADER_BYTES * self.machine.get_records().len()
     }
 
     #[inline]

@@ -1,0 +1,39 @@
+//! How many bytes of the state one block may copy.
+//!
+//! A change copies whole records and pages, and a node keeps the originals for as long as it
+//! retains the block. The quotas keep those below three quarters of `max_state_bytes`.
+
+use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, MAX_CHECKPOINT_COPY_BYTES};
+
+use crate::State;
+
+/// Also counts the blocks that are not published yet, or not freed yet.
+const RETAINED_BLOCKS: u64 = FEED_RETENTION_BLOCKS + 4;
+
+/// Bytes per block.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyQuotas {
+    /// The values of the delegations that have a checkpoint. Executors keep to it.
+    pub checkpoint_bytes: u64,
+    /// What [`State::get_copied_bytes`] counts for clients' transactions. The leader keeps to it.
+    pub transaction_bytes: u64,
+}
+
+impl State {
+    pub fn get_copy_quotas(&self) -> CopyQuotas {
+        let budget = self.get_parameters().budget;
+        // A block may always copy as many bytes as it can carry.
+        let min_bytes = u64::from(budget.get_block_writes()) * u64::from(budget.max_write_bytes);
+        let compute_quota = |divisor: u64| {
+            let byte_count = self.header.max_state_bytes / divisor / RETAINED_BLOCKS;
+            byte_count.min(MAX_CHECKPOINT_COPY_BYTES).max(min_bytes)
+        };
+        CopyQuotas { checkpoint_bytes: compute_quota(2), transaction_bytes: compute_quota(4) }
+    }
+
+    /// Returns a running total of the record pages that changes have copied from earlier states.
+    /// It differs between nodes, so no result may depend on it.
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.maps.records.get_copied_bytes()
+    }
+}
