@@ -112,14 +112,28 @@ impl DelegationChange {
         Self { assignment: row.assignment, lineage: row.lineage.clone(), records }
     }
 
-    pub fn list_keys(&self) -> Vec<&str> {
-        let keys = self.lineage.table.get_keys();
+    /// Counts the keys that a watch may have to report: all of them, unless the change names some.
+    pub fn count_keys(&self) -> usize {
         match &self.records {
-            ChangedRecords::None => Vec::new(),
-            ChangedRecords::Values(indexes) => indexes.iter().map(|&i| keys.get_key(i)).collect(),
-            ChangedRecords::Locks => self.lineage.iterate_keys().collect(),
-            ChangedRecords::Keys(keys) => keys.iter().map(String::as_str).collect(),
+            ChangedRecords::None | ChangedRecords::Locks => self.lineage.count_keys(),
+            ChangedRecords::Values(indexes) => indexes.len(),
+            ChangedRecords::Keys(keys) => keys.len(),
         }
+    }
+
+    /// `index` is below `count_keys`.
+    pub fn get_key(&self, index: usize) -> &str {
+        match &self.records {
+            ChangedRecords::None | ChangedRecords::Locks => self.lineage.get_key(index),
+            ChangedRecords::Values(indexes) => {
+                self.lineage.table.get_keys().get_key(indexes[index])
+            }
+            ChangedRecords::Keys(keys) => &keys[index],
+        }
+    }
+
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &str> {
+        (0..self.count_keys()).map(|index| self.get_key(index))
     }
 }
 

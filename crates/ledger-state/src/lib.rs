@@ -5,6 +5,7 @@
 
 mod admission;
 mod allowances;
+mod change_group;
 mod contents;
 mod copy_quotas;
 mod delegation;

@@ -120,6 +120,18 @@ impl Lineage {
         self.table.get_keys().iter().chain(added)
     }
 
+    /// Returns the key at `index` of `iterate_keys`.
+    pub fn get_key(&self, mut index: usize) -> &str {
+        let added = self.additions.iter().map(|addition| &addition.keys);
+        for keys in std::iter::once(self.table.get_keys()).chain(added) {
+            match index.checked_sub(keys.len()) {
+                Some(rest) => index = rest,
+                None => return keys.get_key(index as leasehold_protocol::RecordIndex),
+            }
+        }
+        panic!("the index is {index} beyond the last key of {:?}", self.name)
+    }
+
     pub fn count_keys(&self) -> usize {
         self.table.get_keys().len() + self.additions.iter().map(|it| it.keys.len()).sum::<usize>()
     }

@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 
 use leasehold_protocol::{DelegationNumber, WatchBlock, WatchFilter};
 
+use crate::change_group::ChangeGroup;
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::{BlockEffects, State, Viewer};
@@ -27,9 +28,9 @@ type KeyChange<'a> = (&'a str, ChangeKind);
 
 #[derive(Default)]
 pub(crate) struct WatchIndex {
-    /// The values of these two are indexes into `EffectLog::delegation_changes`.
+    /// The values are indexes into `EffectLog::delegation_changes`.
     by_origin: BTreeMap<DelegationNumber, Vec<usize>>,
-    by_key_prefix: BTreeMap<Box<str>, Vec<usize>>,
+    by_key_prefix: BTreeMap<Box<str>, ChangeGroup>,
     /// The keys that `by_key_prefix` does not find.
     single_keys: BTreeMap<Box<str>, ChangeKind>,
     /// `single_keys` by the origin of their holder before and after the block.
@@ -37,12 +38,15 @@ pub(crate) struct WatchIndex {
 }
 
 impl DelegationChange {
+    fn get_kind(&self) -> ChangeKind {
+        match self.records {
+            ChangedRecords::None => ChangeKind::Indirect,
+            _ => ChangeKind::Direct,
+        }
+    }
+
     fn iterate_key_changes(&self) -> impl Iterator<Item = KeyChange<'_>> {
-        let (keys, kind) = match self.records {
-            ChangedRecords::None => (self.lineage.iterate_keys().collect(), ChangeKind::Indirect),
-            _ => (self.list_keys(), ChangeKind::Direct),
-        };
-        keys.into_iter().map(move |key| (key, kind))
+        self.iterate_keys().map(|key| (key, self.get_kind()))
     }
 }
 
@@ -56,11 +60,12 @@ impl WatchIndex {
             let DelegationChange { assignment, lineage, records } = change;
             index.by_origin.entry(assignment.origin).or_default().push(position);
             match records {
-                ChangedRecords::Keys(_) => direct_keys.extend(change.list_keys()),
+                ChangedRecords::Keys(_) => direct_keys.extend(change.iterate_keys()),
                 _ => index
                     .by_key_prefix
                     .entry(lineage.key_prefix.clone())
                     .or_default()
+                    .indexes
                     .push(position),
             }
             if matches!(records, ChangedRecords::None | ChangedRecords::Locks) {
@@ -166,14 +171,13 @@ impl BlockEffects {
         let longer = index
             .by_key_prefix
             .range::<str, _>(from_prefix)
-            .map_while(|(common, changes)| common.starts_with(prefix).then_some(changes));
+            .map_while(|(common, group)| common.starts_with(prefix).then_some(group));
         let shorter =
             prefix.char_indices().filter_map(|(end, _)| index.by_key_prefix.get(&prefix[..end]));
-        let delegated = longer
-            .chain(shorter)
-            .flatten()
-            .flat_map(|&change| self.log.delegation_changes[change].iterate_key_changes())
-            .filter(|(key, _)| key.starts_with(prefix));
+        let changes = &self.log.delegation_changes;
+        let delegated = (longer.flat_map(|group| group.iterate_keys(changes)))
+            .chain(shorter.flat_map(|group| group.find_keys(changes, prefix)))
+            .map(|(key, change)| (key, change.get_kind()));
         let single = index.single_keys.range::<str, _>(from_prefix).map(|(key, &it)| (&**key, it));
         single.take_while(|(key, _)| key.starts_with(prefix)).chain(delegated).collect()
     }
