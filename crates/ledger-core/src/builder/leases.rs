@@ -85,10 +85,10 @@ impl Builder {
     /// Applies the due expiries, after any commit that could still prevent one. Overdue leases
     /// have the earliest expiry heights, so they precede the renewals of other leases.
     pub(super) fn apply_expiries(&mut self, block: &mut OpenBlock) {
-        let grace_blocks = self.get_grace_blocks();
-        let overdue: BTreeSet<_> = (block.pending.list_due_expiries(grace_blocks).iter())
-            .filter_map(|expiry| find_expiring_lease(&expiry.transaction.body))
-            .collect();
+        let overdue: BTreeSet<_> =
+            (self.expiries.list_due_expiries(block.pending.get_state()).iter())
+                .filter_map(|expiry| find_expiring_lease(&expiry.transaction.body))
+                .collect();
         if overdue.is_empty() {
             return;
         }
@@ -104,7 +104,7 @@ impl Builder {
                 });
             block.apply_commits(&commits);
         }
-        let expiries = block.pending.list_due_expiries(grace_blocks);
+        let expiries = self.expiries.list_due_expiries(block.pending.get_state());
         for expiry in expiries.iter().take(block.get_free_writes() as usize) {
             block.outcomes.push((expiry.id, block.pending.apply_transaction(expiry)));
         }

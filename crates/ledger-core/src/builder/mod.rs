@@ -7,6 +7,7 @@
 //! `seal_block` adds expiries, failovers, renewals and the last commits, and fills what is left with the transactions that arrived in between.
 
 mod commit_queue;
+mod expiries;
 mod fair_queue;
 mod leases;
 mod shares;
@@ -17,9 +18,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use commit_queue::{CommitKind, CommitQueue, QueuedCommit};
+use expiries::ExpiryPolicy;
 use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
-use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
     Block, Body, Demand, Error, LeaseId, Parameters, Part, PrincipalId, Receipt, SignedTransaction,
     StateHash, Time, TransactionId,
@@ -153,7 +155,7 @@ pub(crate) struct Builder {
     backlog_writes: u32,
     /// A moving average of the writes per block of the commits that missed their seal.
     average_late_writes: f64,
-    sealed_block_count: u64,
+    expiries: ExpiryPolicy,
 }
 
 impl Builder {
@@ -170,7 +172,7 @@ impl Builder {
             average_writes: PerClass::default(),
             backlog_writes: 0,
             average_late_writes: 0.0,
-            sealed_block_count: 0,
+            expiries: ExpiryPolicy::default(),
         }
     }
 
@@ -268,9 +270,11 @@ impl Builder {
         seal_time: Time,
         state: &State,
     ) -> (OpenBlock, Vec<Allotment>) {
-        let expiry_count = state.list_due_expiries(self.get_grace_blocks()).len() as u32;
+        self.expiries.begin_block(state);
+        let pending = state.begin_block();
+        let expiry_count = self.expiries.list_due_expiries(pending.get_state()).len() as u32;
         let mut block = OpenBlock {
-            pending: state.begin_block(),
+            pending,
             outcomes: Vec::new(),
             reserved_writes: expiry_count,
             due_renewal_writes: 0,
@@ -333,7 +337,6 @@ impl Builder {
             }
         }
         self.credits.record_savings(block.saved_writes, block.commit_count);
-        self.sealed_block_count += 1;
         self.backlog_writes = self.commits.get_write_count();
         let (unused_writes, backlog_writes) = (block.get_free_writes(), self.backlog_writes);
         tracing::debug!(unused_writes, backlog_writes, "sealed a block");
@@ -356,10 +359,6 @@ impl Builder {
             .saturating_sub(self.commits.count_unadmitted_writes());
         tracing::debug!(late_writes, overcommitted_writes = write_count, "opened a block");
         self.credits.overcommit(now, write_count);
-    }
-
-    fn get_grace_blocks(&self) -> u64 {
-        if self.sealed_block_count < LEADER_GRACE_BLOCKS { LEADER_GRACE_BLOCKS } else { 0 }
     }
 
     fn get_guaranteed_writes(&self, class: Class) -> u32 {

@@ -9,3 +9,4 @@ mod refusals;
 mod scheduling;
 mod sequencing;
 mod serving;
+mod withdrawals;

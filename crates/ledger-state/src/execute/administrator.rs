@@ -15,6 +15,11 @@ const WITHDRAWAL_QUOTA: usize = 1 << 20;
 const REVOCATION_WORK: usize = 256;
 
 impl State {
+    /// Counts the active delegations that an administrator is taking back, also by a withdrawal.
+    pub fn count_pending_reclaims(&self) -> usize {
+        self.maps.indexes.count_reclaimed_and_withdrawn()
+    }
+
     /// Whether `signer` acts on this delegation as an administrator, and not as its owner.
     pub(super) fn is_administering(&self, signer: PrincipalId, number: DelegationNumber) -> bool {
         self.uses_rules_of(BlockVersion::Three)
@@ -32,6 +37,7 @@ impl PendingBlock {
         match info.end.map(|end| end.continuation) {
             None => {
                 self.state.maps.indexes.insert_reclaimed(latest);
+                self.state.maps.indexes.remove_withdrawn(latest);
                 self.start_revocation(latest);
             }
             Some(Continuation::Resumable) => {
@@ -49,6 +55,7 @@ impl PendingBlock {
         number: DelegationNumber,
         continuation: Continuation,
     ) -> Continuation {
+        self.state.maps.indexes.remove_withdrawn(number);
         if !self.state.maps.indexes.take_reclaimed(number) {
             return continuation;
         }
@@ -79,6 +86,9 @@ impl PendingBlock {
         if row.is_active()
             && (principal.keys.is_empty() || row.lineage.find_forbidden_key(principal).is_some())
         {
+            if row.revoke_height.is_none() && self.state.uses_rules_of(BlockVersion::Five) {
+                self.state.maps.indexes.insert_withdrawn(number);
+            }
             self.start_revocation(number);
         }
         comparison_count

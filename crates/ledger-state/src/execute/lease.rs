@@ -1,8 +1,8 @@
 //! The registration, cordoning and expiry of leases.
 
 use leasehold_protocol::{
-    BlockVersion, Body, Continuation, Effect, End, EndReason, Error, Expiry, Height, LeaseEvent,
-    LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
+    BlockVersion, Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry,
+    Height, LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -19,7 +19,8 @@ impl State {
         self.list_expiries_at(self.get_height() + 1, grace_blocks)
     }
 
-    fn list_expiries_at(&self, height: Height, grace_blocks: u64) -> Vec<SignedTransaction> {
+    /// Returns the expiries that a block at `height` can apply to this state, earliest first.
+    pub fn list_expiries_at(&self, height: Height, grace_blocks: u64) -> Vec<SignedTransaction> {
         let is_overdue = |info: &LeaseInfo| info.expiry_height + grace_blocks <= height;
         let infos = self.iterate_leases().map(|lease| &lease.info).filter(|info| is_overdue(info));
         let mut due: Vec<_> =
@@ -32,6 +33,23 @@ impl State {
         }
         due.sort_by_key(|&(deadline, _)| deadline);
         due.into_iter().map(|(_, expiry)| self.create_expiry(height, expiry)).collect()
+    }
+
+    fn iterate_overdue_revokes(
+        &self,
+        height: Height,
+        lease: LeaseId,
+        owner: PrincipalId,
+    ) -> impl Iterator<Item = DelegationNumber> {
+        let ttl_blocks = self.get_parameters().lease_ttl_blocks;
+        (self.maps.indexes.iterate_revoked(lease, owner))
+            .map_while(move |(start, number)| (start + ttl_blocks <= height).then_some(number))
+    }
+
+    /// Whether an `Expiry::Revoked` at this height would revert delegations that a withdrawal revoked.
+    pub fn reverts_withdrawn(&self, lease: LeaseId, owner: PrincipalId) -> bool {
+        let mut overdue = self.iterate_overdue_revokes(self.get_height(), lease, owner);
+        overdue.all(|number| self.maps.indexes.is_withdrawn(number))
     }
 
     pub(super) fn create_expiry(&self, height: Height, expiry: Expiry) -> SignedTransaction {
@@ -181,11 +199,12 @@ impl PendingBlock {
         })
     }
 
+    /// Reverts withdrawn delegations only if no other is overdue, because the leader waits for those.
     fn revert_revoked(&mut self, lease: LeaseId, owner: PrincipalId) -> Result<(), Error> {
-        let ttl_blocks = self.state.get_parameters().lease_ttl_blocks;
-        let revoked = self.state.maps.indexes.iterate_revoked(lease, owner);
-        let overdue = revoked.take_while(|&(height, _)| height + ttl_blocks <= self.get_height());
-        let numbers: Vec<_> = overdue.map(|(_, number)| number).collect();
+        let overdue = self.state.iterate_overdue_revokes(self.get_height(), lease, owner);
+        let (withdrawn, others): (Vec<_>, Vec<_>) =
+            overdue.partition(|&number| self.state.maps.indexes.is_withdrawn(number));
+        let numbers = if others.is_empty() { withdrawn } else { others };
         if numbers.is_empty() {
             return Err(Error::Invalid(format!(
                 "principal {owner} has no overdue revoked delegation on lease {lease}"

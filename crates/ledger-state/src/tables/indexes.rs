@@ -7,6 +7,8 @@ use leasehold_protocol::{DelegationNumber, Height, LeaseId, PrincipalId};
 use crate::delegation::Delegation;
 use crate::store::{ByteMap, define_map_set, encode_tuple};
 
+const WITHDRAWN_TAG: u64 = 1;
+
 define_map_set! {
     /// An active delegation is in exactly one of the first two maps. So a transaction that names a
     /// whole lease does not visit the delegations that an earlier one has revoked.
@@ -15,7 +17,8 @@ define_map_set! {
         lease_delegations: ByteMap,
         /// The set of `(lease, owner, revoke_height, number)` of the other active ones.
         revocations: ByteMap,
-        /// The set of `(number)` of active delegations that an administrator has revoked.
+        /// The set of `(number)` of active delegations that an administrator has revoked, and of
+        /// `(number, WITHDRAWN_TAG)` of those that only a withdrawal has.
         reclaimed: ByteMap,
         /// The set of `(owner, number)` of active and resumable delegations.
         owner_delegations: ByteMap,
@@ -130,6 +133,24 @@ impl DelegationIndexes {
             self.reclaimed.remove(&key);
         }
         is_reclaimed
+    }
+
+    pub fn insert_withdrawn(&mut self, number: DelegationNumber) {
+        self.reclaimed.insert_tuple(&[number.0, WITHDRAWN_TAG]);
+    }
+
+    pub fn is_withdrawn(&self, number: DelegationNumber) -> bool {
+        self.reclaimed.get_value(&encode_tuple(&[number.0, WITHDRAWN_TAG])).is_some()
+    }
+
+    pub fn remove_withdrawn(&mut self, number: DelegationNumber) {
+        if self.is_withdrawn(number) {
+            self.reclaimed.remove_tuple(&[number.0, WITHDRAWN_TAG]);
+        }
+    }
+
+    pub fn count_reclaimed_and_withdrawn(&self) -> usize {
+        self.reclaimed.len()
     }
 
     pub fn insert_owned(&mut self, row: &Delegation) {

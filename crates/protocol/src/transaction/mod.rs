@@ -190,7 +190,8 @@ pub struct Commit {
 pub enum Expiry {
     /// Ends an overdue lease and reverts all its delegations.
     Lease(LeaseId),
-    /// Reverts those of one owner's delegations on one lease that are revoked and overdue.
+    /// Reverts those of one owner's delegations on one lease that are revoked and overdue. It
+    /// leaves out those that a withdrawal has revoked, unless there are no others.
     Revoked { lease: LeaseId, owner: PrincipalId },
     /// Starts the successors of these reserved delegations, as far as executors take them.
     Reassign(Vec<DelegationNumber>),

@@ -1,0 +1,48 @@
+//! Decides when the expiries that the state permits go into a block.
+
+use leasehold_ledger_state::State;
+use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
+use leasehold_protocol::{Body, Expiry, Height, SignedTransaction};
+
+/// Lives for one term of leadership.
+#[derive(Default)]
+pub(super) struct ExpiryPolicy {
+    /// Includes the open block.
+    block_count: u64,
+    /// The last `State::count_pending_reclaims`, and the height at which it changed.
+    reclaim_progress: Option<(usize, Height)>,
+}
+
+impl ExpiryPolicy {
+    /// `state` is the published one.
+    pub fn begin_block(&mut self, state: &State) {
+        self.block_count += 1;
+        let count = state.count_pending_reclaims();
+        if self.reclaim_progress.is_none_or(|(last_count, _)| last_count != count) {
+            self.reclaim_progress = Some((count, state.get_height()));
+        }
+    }
+
+    /// Returns the expiries that the open block applies now. `state` is that of the block so far.
+    pub fn list_due_expiries(&self, state: &State) -> Vec<SignedTransaction> {
+        let is_new_leader = self.block_count <= LEADER_GRACE_BLOCKS;
+        let grace_blocks = if is_new_leader { LEADER_GRACE_BLOCKS } else { 0 };
+        let mut expiries = state.list_expiries_at(state.get_height(), grace_blocks);
+        if !self.are_withdrawals_stalled(state) {
+            expiries.retain(|it| match it.transaction.body {
+                Body::Expire(Expiry::Revoked { lease, owner }) => {
+                    !state.reverts_withdrawn(lease, owner)
+                }
+                _ => true,
+            });
+        }
+        expiries
+    }
+
+    /// A withdrawal revokes any number of delegations at once, and their final checkpoints may need
+    /// any number of blocks. So their deadline counts from the last one that ended.
+    fn are_withdrawals_stalled(&self, state: &State) -> bool {
+        let ttl_blocks = state.get_parameters().lease_ttl_blocks;
+        self.reclaim_progress.is_some_and(|(_, height)| height + ttl_blocks <= state.get_height())
+    }
+}
