@@ -2,7 +2,9 @@
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
-use leasehold_protocol::{Body, Expiry, Height, SignedTransaction};
+use leasehold_protocol::{Body, Expiry, Height, SignedTransaction, Time};
+
+use super::silence_timer::SilenceTimer;
 
 /// Lives for one term of leadership.
 #[derive(Default)]
@@ -11,11 +13,13 @@ pub(super) struct ExpiryPolicy {
     block_count: u64,
     /// The last `State::count_pending_reclaims`, and the height at which it changed.
     reclaim_progress: Option<(usize, Height)>,
+    silence_timer: SilenceTimer,
 }
 
 impl ExpiryPolicy {
     /// `state` is the published one.
-    pub fn begin_block(&mut self, state: &State) {
+    pub fn begin_block(&mut self, now: Time, state: &State) {
+        self.silence_timer.record_sample(now, state);
         self.block_count += 1;
         let count = state.count_pending_reclaims();
         if self.reclaim_progress.is_none_or(|(last_count, _)| last_count != count) {
@@ -36,7 +40,19 @@ impl ExpiryPolicy {
                 _ => true,
             });
         }
+        if !is_new_leader {
+            expiries.extend(self.iterate_timed_expiries(state));
+        }
         expiries
+    }
+
+    /// Leaves out the leases that have reached their expiry height.
+    fn iterate_timed_expiries(&self, state: &State) -> impl Iterator<Item = SignedTransaction> {
+        let height = state.get_height();
+        let silent = state.iterate_leases().map(|lease| &lease.info).filter(move |info| {
+            height < info.expiry_height && self.silence_timer.is_silent(state, info)
+        });
+        silent.map(move |info| state.create_expiry(height, Expiry::Lease(info.id)))
     }
 
     /// A withdrawal revokes any number of delegations at once, and their final checkpoints may need

@@ -11,6 +11,7 @@ mod expiries;
 mod fair_queue;
 mod leases;
 mod shares;
+mod silence_timer;
 mod work_meter;
 mod write_credits;
 
@@ -270,7 +271,7 @@ impl Builder {
         seal_time: Time,
         state: &State,
     ) -> (OpenBlock, Vec<Allotment>) {
-        self.expiries.begin_block(state);
+        self.expiries.begin_block(now, state);
         let pending = state.begin_block();
         let expiry_count = self.expiries.list_due_expiries(pending.get_state()).len() as u32;
         let mut block = OpenBlock {

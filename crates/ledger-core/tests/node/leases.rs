@@ -1,5 +1,7 @@
 //! Renewals, expiries and lease feeds.
 
+use std::time::Duration;
+
 use leasehold_consensus::Event;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Height, LeaseEvent, LeaseId};
@@ -131,4 +133,71 @@ fn forwards_a_commit_in_parts_that_only_the_leader_confirms() {
         assert_eq!(node.take_kinds(EXECUTOR), ["received", "received", last_kind]);
         assert_eq!(node.run_block().transactions.len(), usize::from(lost_index.is_none()));
     }
+}
+
+/// Runs one block whose commit takes `commit_ms`. Returns whether `lease` is still live.
+fn run_slow_block(node: &mut Node, lease: LeaseId, commit_ms: u64) -> bool {
+    node.seal_block();
+    node.now += Duration::from_millis(commit_ms);
+    node.commit_log();
+    !node.get_view().state.has_lease_ended(lease)
+}
+
+#[test]
+fn expires_a_silent_lease_by_time_while_blocks_are_slow() {
+    for commit_ms in (0..=1700).step_by(50) {
+        let mut node = Node::start_leading();
+        let lease = node.register_lease();
+        run_to_height(&mut node, 10);
+        let send_time = node.now;
+        node.send_renewal(lease);
+        while run_slow_block(&mut node, lease, commit_ms) {}
+        let seal_delay = node.now - send_time - Duration::from_millis(commit_ms);
+        assert!(seal_delay > Duration::from_millis(5850), "it precedes the fence: {seal_delay:?}");
+        let delay = node.now - send_time;
+        assert!(delay <= Duration::from_secs(15), "{delay:?} with commits of {commit_ms} ms");
+    }
+}
+
+#[test]
+fn keeps_a_lease_whose_renewals_are_three_blocks_late_at_any_block_time() {
+    for commit_ms in [0, 700, 1100, 1500, 3000, 60_000] {
+        let mut node = Node::start_leading();
+        let lease = node.register_lease();
+        for _ in 0..5 {
+            node.send_renewal(lease);
+            assert!((0..6).all(|_| run_slow_block(&mut node, lease, commit_ms)), "{commit_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn an_outage_leaves_the_time_for_a_renewal() {
+    for has_election in [false, true] {
+        let mut node = Node::start_leading();
+        let lease = node.register_lease();
+        run_to_height(&mut node, 5);
+        assert!(run_slow_block(&mut node, lease, 600_000));
+        if has_election {
+            node.win_election();
+        }
+        assert_eq!(run_to_expiry(&mut node, lease), 16);
+    }
+}
+
+#[test]
+fn applies_a_renewal_that_arrives_just_before_a_timed_expiry() {
+    let start_silence = || {
+        let mut node = Node::start_leading();
+        let lease = node.register_lease();
+        (node, lease)
+    };
+    let (mut node, lease) = start_silence();
+    let live_count = (0..).take_while(|_| run_slow_block(&mut node, lease, 1100)).count();
+    assert!(live_count < 12, "the lease lasted {live_count} blocks");
+    let (mut node, lease) = start_silence();
+    (0..live_count).for_each(|_| assert!(run_slow_block(&mut node, lease, 1100)));
+    node.open_block();
+    node.send_renewal(lease);
+    assert!((0..6).all(|_| run_slow_block(&mut node, lease, 1100)));
 }

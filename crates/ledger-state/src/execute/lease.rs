@@ -1,5 +1,6 @@
 //! The registration, cordoning and expiry of leases.
 
+use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
     BlockVersion, Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry,
     Height, LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
@@ -13,7 +14,18 @@ use crate::{Lease, State};
 /// The signer of expiries.
 pub(super) const BUILDER_KEY: PublicKey = PublicKey([0; 32]);
 
+/// The least distance from a lease's due renewal to an expiry before its expiry height.
+const MIN_SILENT_BLOCKS: u64 = 3;
+
 impl State {
+    /// Returns the block after which the lease's executor sends its next renewal. It is never
+    /// before that of the last one.
+    pub fn compute_due_height(&self, info: &LeaseInfo) -> Height {
+        let reference_height =
+            info.expiry_height.saturating_sub(self.get_parameters().lease_ttl_blocks);
+        info.renewal_height.max(reference_height + RENEWAL_BLOCKS)
+    }
+
     /// Returns what [`PendingBlock::list_due_expiries`] would for an empty next block.
     pub fn list_due_expiries(&self, grace_blocks: u64) -> Vec<SignedTransaction> {
         self.list_expiries_at(self.get_height() + 1, grace_blocks)
@@ -52,7 +64,7 @@ impl State {
         overdue.all(|number| self.maps.indexes.is_withdrawn(number))
     }
 
-    pub(super) fn create_expiry(&self, height: Height, expiry: Expiry) -> SignedTransaction {
+    pub fn create_expiry(&self, height: Height, expiry: Expiry) -> SignedTransaction {
         let (chain_id, body) = (self.get_chain_id(), Body::Expire(expiry));
         Transaction { chain_id, signer: BUILDER_KEY, valid_until_height: height, nonce: 0, body }
             .leave_unsigned()
@@ -142,7 +154,14 @@ impl PendingBlock {
     pub(super) fn apply_expiry(&mut self, expiry: &Expiry) -> Result<Effect, Error> {
         match *expiry {
             Expiry::Lease(lease) => {
-                let expiry_height = self.state.get_live_lease(lease)?.info.expiry_height;
+                let info = &self.state.get_live_lease(lease)?.info;
+                // Only the leader knows whether the TTL has passed in time.
+                let expiry_height = match self.state.uses_rules_of(BlockVersion::Five) {
+                    true => info
+                        .expiry_height
+                        .min(self.state.compute_due_height(info) + MIN_SILENT_BLOCKS),
+                    false => info.expiry_height,
+                };
                 if self.get_height() < expiry_height {
                     let message = format!("lease {lease} is valid until height {expiry_height}");
                     return Err(Error::Invalid(message));

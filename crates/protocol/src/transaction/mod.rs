@@ -188,7 +188,7 @@ pub struct Commit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
-    /// Ends an overdue lease and reverts all its delegations.
+    /// Ends a lease that is overdue, by height or on the leader's clock, and reverts all its delegations.
     Lease(LeaseId),
     /// Reverts those of one owner's delegations on one lease that are revoked and overdue. It
     /// leaves out those that a withdrawal has revoked, unless there are no others.

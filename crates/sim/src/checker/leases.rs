@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::{
-    Answer, Continuation, DelegationInfo, DelegationNumber, End, EndReason, Height, LeaseId, Query,
-    Time,
+    Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason, Expiry,
+    Height, LeaseId, Query, Time,
 };
 
 use super::Checker;
@@ -26,6 +27,23 @@ const MARGIN_COUNTERS: [&str; 4] =
 fn compute_silence_limit(won_count: usize, is_electing: bool) -> Duration {
     let extra_count = (won_count + usize::from(is_electing)).saturating_sub(1);
     MAX_REVERT_TIME + EXTRA_ELECTION_TIME * extra_count as u32
+}
+
+/// `transactions` are those of the block after `parent`.
+pub(super) fn count_timed_expiries(
+    parent: &State,
+    transactions: &[(Body, Effect)],
+    counters: &mut Counters,
+) {
+    for (body, _) in transactions {
+        if let Body::Expire(Expiry::Lease(lease)) = body
+            && parent
+                .find_lease(*lease)
+                .is_some_and(|it| parent.get_height() + 1 < it.info.expiry_height)
+        {
+            *counters.entry("lease.expired_by_time").or_default() += 1;
+        }
+    }
 }
 
 struct Silence {

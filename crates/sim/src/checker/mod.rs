@@ -113,6 +113,7 @@ impl Checker {
             self.check_delegations(now, counters);
             self.check_placement(counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
+            leases::count_timed_expiries(&previous_state, &transactions, counters);
             self.model.check_block(&previous_state, (&block, &transactions), counters);
         }
         // A live lease's executor may need any of these blocks, from any node.

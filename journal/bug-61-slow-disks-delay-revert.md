@@ -1,0 +1,39 @@
+# Bug 61: slow disks keep a dead executor's records locked for over 15 s (partly fixed)
+
+- **Found by** a review of the documents, which listed it as an assumption.
+- **Symptom.** With syncs of 1.1 s on every voter, a killed executor's records stayed locked for 16.5 s.
+- **Cause.** A lease expired by height alone, so its 15 blocks took as long as the blocks did.
+- **Fix.** The leader also expires a lease whose renewal has been due for one TTL of time (6 s), which block version 5 accepts
+  before the expiry height. A renewal is due 3 blocks after the last one's reference height. Each gap between two blocks counts for at most 1.5 s.
+
+## Why a record still has one writer
+
+Let `R` be the lease's `renewal_height`: that of its last commit, or of its registration.
+
+1. An executor applies only before its self-fence. Only an included commit or the registration moves the fence, to its send time plus 390 ms for
+   each block from the including one to the expiry height. That is at most `lease_ttl_blocks` blocks.
+2. Each such transaction is in a block up to `R`, and so was sent before the leader had published `R`.
+3. The leader counts from a moment at which it had published `R` or a later block, on its own monotonic clock, and never counts more than has elapsed.
+   It waits for `lease_ttl_blocks` times 400 ms. With a drift of 1% on each clock, every fence of step 1 has then passed.
+4. The leader reads `R` from the open block's state just before it applies the expiry, and the state refuses an expiry within 3 blocks of a renewal.
+   So no commit comes between the measurement and the expiry, and none is accepted afterwards.
+
+The argument uses no other node's clock, and no earlier leader's. Revoke deadlines stay in blocks: an executor that has missed a revoke can still move its fence.
+
+## Why a healthy executor keeps its lease
+
+At the normal rate an executor has 12 blocks, or 4.8 s, for a due renewal, and the height always comes first. The timed rule leaves it at least 6 s and
+4 blocks. An outage counts as 1.5 s, and each leader starts from zero, so an outage expires nothing. A queued commit of the lease goes before its expiry.
+
+## What remains
+
+- The records are free after at most about 8 slow blocks, so the bound holds up to a block time of about 1.8 s. Fewer blocks would leave a healthy executor
+  no second attempt at a renewal, unless it renewed in every block.
+- An election restarts the count, so slow disks together with an election can exceed 15 s. A count on every voter would not help by itself: the new leader's 5 blocks of grace take that long.
+- The deadlines of revokes and of reassignments are in blocks.
+
+## Tests
+
+`expires_a_silent_lease_by_time_while_blocks_are_slow` and its neighbours in `ledger-core/tests/node/leases.rs`, and the case `known/slow-disks-delay-revert`.
+The simulator checks P2 and P5 under slow disks, and counts these expiries as `lease.expired_by_time`: 2,000 seeds passed, with 64 of them.
+The case `known/very-slow-disks-delay-revert` is an expected failure.
