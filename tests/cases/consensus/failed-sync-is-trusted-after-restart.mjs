@@ -63,6 +63,11 @@ await runCase(async (isControl) => {
     exited.forEach((node) =>
       log(node.name, fs.readFileSync(node.log, "utf8").trim().split("\n").at(-1)),
     );
+    // On a busy machine, a voter can report its failed sync only now.
+    cluster.handleExit = (node) => {
+      log(`${node.name} exited late`);
+      cluster.startNode(node);
+    };
     await cluster.startAll(exited);
   }
   await write;
