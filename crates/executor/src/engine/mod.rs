@@ -377,6 +377,17 @@ impl Engine {
         self.channels.connections[id].get_buffered_bytes()
     }
 
+    /// Whether a checkpoint with a deadline waits for a congested link, on which other output should yield.
+    pub fn has_urgent_upload(&self, now: Time) -> bool {
+        now < self.checkpointer.urgent_until
+    }
+
+    /// While the driver slows client connections down for that, opens with large snapshots are paced.
+    pub fn set_output_throttled(&mut self, is_throttled: bool) {
+        let pacing_time = &mut self.channels.connections.next_snapshot_at;
+        *pacing_time = is_throttled.then(|| pacing_time.unwrap_or_default());
+    }
+
     /// Returns work for another thread, whose result the driver passes to `finish_training`.
     pub fn poll_training_job(&mut self) -> Option<TrainingJob> {
         self.checkpointer.modeler.poll_training_job()

@@ -29,7 +29,7 @@ impl Engine {
     pub(super) fn revoke_unreachable(&mut self, now: Time) {
         let Self { unreachable, delegations, channels, feed, .. } = self;
         let indexes = unreachable.check_writers(feed.get_height(), delegations, channels, now);
-        self.checkpointer.commits.update_uploads(&mut self.voters, &self.delegations);
+        self.checkpointer.update_uploads(&mut self.voters, &self.delegations, now);
         self.send_revokes(indexes, "no writer reaches these delegations", true, now);
     }
 

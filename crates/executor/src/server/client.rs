@@ -119,6 +119,10 @@ impl Client {
         !self.unsent.is_empty() || self.writer != Writer::EventLoop
     }
 
+    pub fn borrow_socket(&self) -> std::os::fd::BorrowedFd<'_> {
+        std::os::fd::AsFd::as_fd(&*self.socket)
+    }
+
     pub fn prefetch_socket(&self) {
         prefetch_address(Arc::as_ptr(&self.socket).cast());
     }

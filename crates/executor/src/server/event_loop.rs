@@ -24,6 +24,7 @@ use super::codec::Codec;
 use super::compiler::Compiler;
 use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
+use super::output_throttle::OutputThrottle;
 use super::process::HugePagePolicy;
 use super::streams::Streams;
 use super::trainer::Trainer;
@@ -76,6 +77,7 @@ pub(super) struct EventLoop {
     /// Clients that wait for a turn. An entry counts only while the client's `is_queued` is set.
     read_queue: VecDeque<ClientIndex>,
     buffered_bytes: usize,
+    throttle: OutputThrottle,
     links: Links,
     streams: Streams,
     write_thread: Option<WriteThread>,
@@ -124,6 +126,7 @@ impl EventLoop {
             connection_clients: Vec::new(),
             read_queue: VecDeque::new(),
             buffered_bytes: 0,
+            throttle: OutputThrottle::default(),
             links,
             streams,
             write_thread,
@@ -224,6 +227,13 @@ impl EventLoop {
         }
         self.write_thread.iter_mut().for_each(WriteThread::submit_batch);
         self.streams.flush_streams(&mut self.context);
+        self.throttle.update_rates(
+            self.context.engine.has_urgent_upload(self.context.now),
+            self.clients.capacity(),
+            |index| self.clients.get(index).map(Client::borrow_socket),
+            self.context.now,
+        );
+        self.context.engine.set_output_throttled(self.throttle.is_active());
         if self.read_queue.is_empty() {
             self.run_tasks();
         }
@@ -362,6 +372,7 @@ impl EventLoop {
     }
 
     fn remove_client(&mut self, index: ClientIndex) {
+        self.clients.get(index).inspect(|it| self.throttle.discard_backlog(it.borrow_socket()));
         let client = self.clients.remove(index);
         self.permit_clients.remove(&client.permit.get_id());
         self.buffered_bytes -= client.accounted_bytes;

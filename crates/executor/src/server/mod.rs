@@ -13,6 +13,7 @@ mod http;
 mod lease_file;
 mod links;
 mod mismatches;
+mod output_throttle;
 mod process;
 mod status_sampler;
 mod streams;

@@ -48,6 +48,8 @@ const MIN_CALIBRATION_WRITES: u32 = 16;
 /// Bounds the harm when the estimates of one plan were too high by chance.
 const MAX_OVERESTIMATE_PERCENT: u32 = 25;
 const MAX_PUBLICATION_TIME: Duration = Duration::from_secs(3);
+/// Covers the time between a silent delegation's last periodic checkpoint and its final one.
+const URGENCY_HOLD_TIME: Duration = Duration::from_secs(2);
 /// Separates reports of urgent work, each of which scans the schedule.
 const DEMAND_PERIOD: Duration = Duration::from_millis(40);
 
@@ -212,6 +214,8 @@ pub(in crate::engine) struct Checkpointer {
     /// The sum over the backlogs of the last report.
     demand_milliwrites: u64,
     minimum_credits: PerSize<MinimumCredit>,
+    /// Until then, a checkpoint with a deadline counts as waiting for a congested link.
+    pub urgent_until: Time,
 }
 
 impl Checkpointer {
@@ -223,6 +227,18 @@ impl Checkpointer {
 
     pub fn has_plan(&self) -> bool {
         self.plan.is_some()
+    }
+
+    /// Follows each change of the delegations that are silent or revoked.
+    pub fn update_uploads(&mut self, voters: &mut Voters, delegations: &Delegations, now: Time) {
+        let PerSize { small, large } = self.minimum_credits;
+        let has_deadline = self.commits.update_uploads(voters, delegations)
+            || small.deadline_writes + large.deadline_writes > 0;
+        // Late transfers while blocks arrive mean loss, which would soon silence the writers too.
+        let has_feed = now - delegations.clock.arrival_time < 2 * BLOCK_TIME;
+        if (has_deadline && voters.uplink.is_slow()) || (has_feed && voters.uplink.is_late(now)) {
+            self.urgent_until = now + URGENCY_HOLD_TIME;
+        }
     }
 
     pub fn run_due_work(&mut self, context: &mut CommitContext<'_>) {

@@ -159,11 +159,14 @@ impl Commits {
     }
 
     /// Reorders the commits that wait for the link, and drops those whose delegations have left.
-    pub fn update_uploads(&mut self, voters: &mut Voters, delegations: &Delegations) {
+    /// Returns whether one with a deadline has yet to arrive.
+    pub fn update_uploads(&mut self, voters: &mut Voters, delegations: &Delegations) -> bool {
+        let mut has_deadline = false;
         for Transmission { commit, request_id, .. } in &mut self.transmissions {
-            if !commit.checkpoints.is_empty() && voters.uplink.is_queued(*request_id) {
+            if !commit.checkpoints.is_empty() && voters.uplink.is_incomplete(*request_id) {
                 match find_priority(&commit.checkpoints, delegations) {
                     Some(priority) => {
+                        has_deadline |= priority == UploadPriority::Deadline;
                         commit.class.priority = priority;
                         voters.uplink.set_priority(*request_id, priority);
                     }
@@ -171,6 +174,7 @@ impl Commits {
                 }
             }
         }
+        has_deadline
     }
 
     /// Counts the block at `height` against each commit that has missed it for no known reason.

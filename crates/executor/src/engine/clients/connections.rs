@@ -26,6 +26,9 @@ const WATERMARK_DELAY: Duration = Duration::from_millis(120);
 /// Each retry handles all deferred opens, so it is not repeated for every loaded delegation.
 const OPEN_RETRY_PERIOD: Duration = Duration::from_millis(50);
 
+const MAX_UNPACED_SNAPSHOT_BYTES: usize = 2048;
+const SNAPSHOT_BYTES_PER_S: f64 = 32_000.0;
+
 /// How soon new output must be written.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::engine) enum Priority {
@@ -66,6 +69,8 @@ pub(in crate::engine) struct Connections {
     deferring_queue: VecDeque<ConnectionId>,
     last_serial: u32,
     next_open_retry_at: Time,
+    /// Set while the link is congested: the earliest time of the next open with a large snapshot.
+    pub next_snapshot_at: Option<Time>,
     heartbeat_scan_at: Time,
 }
 
@@ -187,6 +192,21 @@ impl Connections {
             self.deferring_queue.push_back(id);
         }
         deferred_opens
+    }
+
+    /// Returns false if an open with a snapshot of `byte_count` bytes must wait. On a congested link,
+    /// the replacements of stalled connections would otherwise leave no room for checkpoints.
+    pub fn admit_snapshot(&mut self, byte_count: usize, now: Time) -> bool {
+        match &mut self.next_snapshot_at {
+            Some(time) if byte_count > MAX_UNPACED_SNAPSHOT_BYTES => {
+                let is_admitted = now >= *time;
+                if is_admitted {
+                    *time = now + Duration::from_secs_f64(byte_count as f64 / SNAPSHOT_BYTES_PER_S);
+                }
+                is_admitted
+            }
+            _ => true,
+        }
     }
 
     /// Handles the deferred opens again. Those that are still early are deferred again.

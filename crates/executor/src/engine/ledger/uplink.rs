@@ -102,6 +102,10 @@ impl Uplink {
         self.window.has_large_transfer()
     }
 
+    pub fn is_late(&self, now: Time) -> bool {
+        self.window.is_late(now)
+    }
+
     pub fn is_slow(&self) -> bool {
         self.window.get_limiting_bytes_per_s().is_some()
     }
@@ -228,7 +232,7 @@ impl Uplink {
         self.queue.iter().filter(is_counted).map(|commit| commit.unsent.len()).sum()
     }
 
-    pub fn is_queued(&self, id: RequestId) -> bool {
+    fn is_queued(&self, id: RequestId) -> bool {
         self.queue.iter().any(|commit| commit.id == id)
     }
 

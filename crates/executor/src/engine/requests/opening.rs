@@ -211,6 +211,10 @@ impl Opening<'_> {
         {
             return self.defer_open();
         }
+        let snapshot_bytes = self.delegations[index].count_snapshot_bytes();
+        if !self.channels.connections.admit_snapshot(snapshot_bytes, self.now) {
+            return self.defer_open();
+        }
         let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
         let delegation = &mut self.delegations[index];
         let address = ChannelAddress { connection: self.connection, channel: id };

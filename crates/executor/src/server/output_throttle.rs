@@ -1,0 +1,104 @@
+//! Slows the backlogged client connections down while a checkpoint with a deadline waits for the link.
+//!
+//! TCP gives the connection to the ledger one flow's share of a congested link, and the backlogs are
+//! already in the kernel. A connection without a backlog is not what congests it, and is left alone.
+
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
+
+use leasehold_protocol::Time;
+
+const SCAN_PERIOD: Duration = Duration::from_millis(50);
+/// Each costs a system call, so this bounds a scan to about a millisecond.
+const SOCKETS_PER_SCAN: usize = 2048;
+const MIN_BACKLOG_BYTES: libc::c_int = 4096;
+/// Two full packets a second, so that the client sees no stall and keeps pinging.
+const THROTTLED_BYTES_PER_S: u32 = 3000;
+
+#[derive(Default)]
+pub(super) struct OutputThrottle {
+    scan_at: Time,
+    next_index: usize,
+    /// The indexes of the throttled clients. One that has been reused is merely reset.
+    indexes: Vec<usize>,
+}
+
+impl OutputThrottle {
+    /// Whether client connections have backlogs, and so probably share the congested link.
+    pub fn is_active(&self) -> bool {
+        !self.indexes.is_empty()
+    }
+
+    /// Precedes the closing of a client's socket, whose backlog the kernel would keep sending.
+    pub fn discard_backlog(&self, socket: BorrowedFd<'_>) {
+        if self.is_active() {
+            _ = rustix::net::sockopt::set_socket_linger(socket, Some(Duration::ZERO));
+        }
+    }
+
+    /// `find_socket` returns the socket of the client with an index below `index_count`.
+    pub fn update_rates<'a>(
+        &mut self,
+        is_needed: bool,
+        index_count: usize,
+        find_socket: impl Fn(usize) -> Option<BorrowedFd<'a>>,
+        now: Time,
+    ) {
+        if !is_needed {
+            let sockets = self.indexes.drain(..).filter_map(find_socket);
+            return sockets.for_each(|socket| set_max_rate(socket, u32::MAX));
+        }
+        if now < self.scan_at {
+            return;
+        }
+        self.scan_at = now + SCAN_PERIOD;
+        for _ in 0..index_count.min(SOCKETS_PER_SCAN) {
+            let index = self.next_index % index_count;
+            self.next_index = index + 1;
+            if let Some(socket) = find_socket(index)
+                && count_unsent_bytes(socket) >= MIN_BACKLOG_BYTES
+            {
+                set_max_rate(socket, THROTTLED_BYTES_PER_S);
+                if let Err(position) = self.indexes.binary_search(&index) {
+                    self.indexes.insert(position, index);
+                }
+            }
+        }
+    }
+}
+
+/// Returns 0 if the kernel does not tell.
+#[allow(unsafe_code, reason = "no library wraps SIOCOUTQNSD")]
+fn count_unsent_bytes(socket: BorrowedFd<'_>) -> libc::c_int {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the request writes one `c_int`.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut byte_count) };
+    byte_count
+}
+
+/// A failure leaves the rate as it was.
+#[allow(unsafe_code, reason = "no library wraps SO_MAX_PACING_RATE")]
+fn set_max_rate(socket: BorrowedFd<'_>, bytes_per_s: u32) {
+    let (value, length) = ((&raw const bytes_per_s).cast(), size_of::<u32>() as libc::socklen_t);
+    // SAFETY: `value` points to `length` bytes.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, length)
+    };
+}
+
+#[test]
+fn throttles_only_a_socket_with_a_backlog() {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut sockets = [(); 2].map(|()| TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    sockets[1].set_nonblocking(true).unwrap();
+    while sockets[1].write(&[0; 65536]).is_ok() {}
+    let mut throttle = OutputThrottle::default();
+    for (is_needed, expected) in [(true, &[1][..]), (false, &[])] {
+        throttle.update_rates(is_needed, 2, |index| Some(sockets[index].as_fd()), Time::ZERO);
+        assert_eq!(throttle.indexes, expected);
+    }
+}
