@@ -74,8 +74,8 @@ an executor that is cut from the last two leaders or from the recorded clients, 
 matches, an executor is also cut from the other executors, or from them and the ledger, while clients still reach it, or loses all bytes to it
 or all bytes from it. Such a one-way cut acts on the byte streams, so the other direction never stalls for lack of TCP acknowledgements.
 At any load, `cut_from_clients_congested` cuts an executor from the recorded clients for 30 s, and limits each of its connections to the voters to about
-218 kbit/s, while the background load keeps writing. P4 applies in full. From 9 s into that fault, P5, P6 and `drains` accept a revert with the reason
-`revoked`, which is a documented limit of P5, but no expired lease. Adding the fault changed the executor faults of every seed, from `7158984` on.
+218 kbit/s, while the background load keeps writing. P4 applies in full. P5, P6 and `drains` accept no revert
+under it. Until the fix of bug 62, they accepted one with the reason `revoked`. Adding the fault changed the executor faults of every seed, from `7158984` on.
 `test/checks.test.js` alters a valid history in over 130 ways, and each check must report its own.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock jumps, one-way cuts between voters, loss of large packets only, three

@@ -20,7 +20,6 @@ import {
   checkReassignment,
   checkReplicas,
   checkStandbys,
-  isRevertedByCongestion,
   listImpairments,
   listProtectedFaults,
 } from "./recovery-checks.js";
@@ -234,7 +233,6 @@ function* checkHealthyReverts(history) {
   const { timeline } = history;
   for (const delegation of history.delegations.filter(({ state }) => state === "reverted")) {
     if (history.isRevokedExplicitly(delegation)) continue;
-    if (isRevertedByCongestion(history, delegation)) continue;
     const isCause = ({ action, start, at }) =>
       !action.startsWith("cut_from") &&
       !(action === "pause" && at - start < 3000) &&

@@ -6,8 +6,6 @@ const MAX_SERVED_WAIT_MS = 10000;
 /** A group has 16 s to switch, and its delegations then move. */
 const MAX_DRAIN_MS = 30000;
 const MAX_REPLICA_SILENCE_MS = 15000;
-/** 4 s of silence and 6 s for the final checkpoint, less the 1 s between an idle writer's pings. */
-const MIN_CONGESTION_REVERT_MS = 9000;
 
 const stopsProcess = ({ action }) => !action.startsWith("cut_from");
 
@@ -17,17 +15,8 @@ function hasFault(history, executor, start, end, isRelevant = () => true) {
   return history.faultsByNode.get(executor).filter(isRelevant).some(overlaps);
 }
 
-/** The documented limit of P5: an automatic revoke reverts if congestion delays its final checkpoint. */
-export function isRevertedByCongestion(history, { executor, reason, endedHeight }) {
-  if (reason !== "revoked") return false;
-  const end = history.timeline.getTime(endedHeight);
-  const isCongestion = ({ action }) => action === "cut_from_clients_congested";
-  return hasFault(history, executor, end, end - MIN_CONGESTION_REVERT_MS, isCongestion);
-}
-
-/** Whether `delegation` reverted, other than by congestion or a recorded client's explicit revoke. */
+/** Whether `delegation` reverted, other than by a recorded client's explicit revoke. */
 function isLost(history, delegation) {
-  if (isRevertedByCongestion(history, delegation)) return false;
   return delegation.state === "reverted" && !history.isRevokedExplicitly(delegation);
 }
 

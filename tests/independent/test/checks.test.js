@@ -516,10 +516,10 @@ test("the valid history passes", () => {
   assert.deepEqual(Object.values(checkEvents(createHistory())).flat(), []);
 });
 
-test("P5 allows an automatic revoke to revert after 10 s of a congested cut", () => {
+test("P5 reports an automatic revoke that reverts after 10 s of a congested cut", () => {
   const events = createHistory();
   revertUnderCongestion(events, "revoked", -3000, 9000);
-  assert.deepEqual(checkEvents(events)["P5 healthy reverts"], []);
+  assert.equal(checkEvents(events)["P5 healthy reverts"].length, 1);
   events.fault.action = "cut_from_clients";
   assert.equal(checkEvents(events)["P5 healthy reverts"].length, 1);
 });

@@ -377,7 +377,7 @@ impl Engine {
         self.channels.connections[id].get_buffered_bytes()
     }
 
-    /// Whether a checkpoint with a deadline waits for a congested link, on which other output should yield.
+    /// Whether other output should yield, because commits are late or a slow link has one with a deadline.
     pub fn has_urgent_upload(&self, now: Time) -> bool {
         now < self.checkpointer.urgent_until
     }

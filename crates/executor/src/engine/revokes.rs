@@ -24,6 +24,8 @@ use super::{Engine, EngineConfig};
 const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
 /// A delegation that was promoted here more recently may have stalled on its other executor too.
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
+/// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
+const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
 
 impl Engine {
     pub(super) fn revoke_unreachable(&mut self, now: Time) {
@@ -45,6 +47,10 @@ impl Engine {
         let refused = refused.into_iter().filter_map(|it| self.delegations.find_index(it));
         let cause = "the ledger refuses the checkpoints of these delegations";
         self.send_revokes(refused.collect(), cause, false, now);
+        let Self { checkpointer, voters, delegations, .. } = self;
+        for index in checkpointer.commits.list_slow_revoked(voters, delegations, MAX_UPLOAD_TIME) {
+            self.request_handover(index, now);
+        }
         let mut indexes = Vec::new();
         for (number, is_repeated) in stalled {
             let Some(index) = self.delegations.find_index(number) else { continue };

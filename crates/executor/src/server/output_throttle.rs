@@ -1,9 +1,11 @@
-//! Slows the backlogged client connections down while a checkpoint with a deadline waits for the link.
+//! Slows the backlogged client connections down while urgent checkpoints wait for the link.
 //!
 //! TCP gives the connection to the ledger one flow's share of a congested link, and the backlogs are
 //! already in the kernel. A connection without a backlog is not what congests it, and is left alone.
 
-use std::os::fd::{AsRawFd, BorrowedFd};
+#[cfg(target_os = "linux")]
+use std::os::fd::AsRawFd;
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use leasehold_protocol::Time;
@@ -68,7 +70,8 @@ impl OutputThrottle {
 }
 
 /// Returns 0 if the kernel does not tell.
-#[allow(unsafe_code, reason = "no library wraps SIOCOUTQNSD")]
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library wraps SIOCOUTQNSD")]
 fn count_unsent_bytes(socket: BorrowedFd<'_>) -> libc::c_int {
     let mut byte_count: libc::c_int = 0;
     // SAFETY: the request writes one `c_int`.
@@ -77,15 +80,31 @@ fn count_unsent_bytes(socket: BorrowedFd<'_>) -> libc::c_int {
 }
 
 /// A failure leaves the rate as it was.
-#[allow(unsafe_code, reason = "no library wraps SO_MAX_PACING_RATE")]
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library wraps SO_MAX_PACING_RATE")]
 fn set_max_rate(socket: BorrowedFd<'_>, bytes_per_s: u32) {
     let (value, length) = ((&raw const bytes_per_s).cast(), size_of::<u32>() as libc::socklen_t);
     // SAFETY: `value` points to `length` bytes.
     unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, value, length)
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MAX_PACING_RATE,
+            value,
+            length,
+        )
     };
 }
 
+#[cfg(not(target_os = "linux"))]
+fn count_unsent_bytes(_: BorrowedFd<'_>) -> libc::c_int {
+    0
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_max_rate(_: BorrowedFd<'_>, _: u32) {}
+
+#[cfg(target_os = "linux")]
 #[test]
 fn throttles_only_a_socket_with_a_backlog() {
     use std::io::Write;

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use leasehold_protocol::wire::Open;
 use leasehold_protocol::*;
 
-use crate::checkpoints::get_end_reason;
+use crate::checkpoints::{create_value, get_end_reason};
+use crate::client::create_open;
 use crate::cluster::Cluster;
 use crate::fixture::*;
+use crate::standby::PRIMARY;
 use crate::uploads::Match;
 
 fn create_report(assignment: Assignment) -> Body {
@@ -94,4 +97,47 @@ fn returns_a_silent_delegation_ahead_of_a_backlog_on_the_link() {
     }
     assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
     assert_eq!(game.count_uncommitted(&fixture), 0);
+}
+
+#[test]
+fn returns_a_revoked_delegation_through_the_standby_if_only_its_link_is_fast_enough() {
+    let mut cluster = Cluster::new(2);
+    let assignment = cluster.delegate("m");
+    cluster.run_blocks(3);
+    let mut writer = cluster.open_channel(PRIMARY, create_open(assignment)).unwrap().0;
+    cluster.executors[PRIMARY].link.bytes_per_s = Some(8000.0);
+    let value = create_value(0, limits::MAX_RECORD_BYTES);
+    cluster.apply_put(PRIMARY, &mut writer, &value);
+    cluster.submit(Body::Revoke(vec![assignment.number]));
+    cluster.run_blocks(16);
+    let end = get_end_reason(&cluster.executors[PRIMARY], assignment);
+    assert_eq!(end, Some((EndReason::Revoked, false)));
+    assert!(cluster.read_value().unwrap() == value);
+}
+
+#[test]
+fn makes_other_output_yield_while_a_commit_is_late() {
+    let mut fixture = Fixture::new();
+    let mut game = Match::start(&mut fixture, "m");
+    game.write_bytes(&mut fixture, 32_000);
+    fixture.run_blocks(2);
+    assert!(!fixture.engine.has_urgent_upload(fixture.now));
+    fixture.link.bytes_per_s = Some(8000.0);
+    game.write_bytes(&mut fixture, 32_000);
+    fixture.run_blocks(4);
+    assert!(fixture.engine.has_urgent_upload(fixture.now));
+
+    fixture.link.bytes_per_s = None;
+    fixture.run_blocks(20);
+    assert!(!fixture.engine.has_urgent_upload(fixture.now));
+
+    // Each snapshot takes a second of the rate.
+    fixture.engine.set_output_throttled(true);
+    let open = Open { writer: None, ..create_open(game.assignment) };
+    fixture.open_channel(open.clone()).unwrap();
+    let connection = fixture.start_fencing_open(open);
+    fixture.run_blocks(2);
+    assert_eq!(fixture.receive_responses(connection), []);
+    fixture.run_blocks(1);
+    fixture.await_opened(connection).unwrap();
 }

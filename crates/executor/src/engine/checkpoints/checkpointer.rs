@@ -214,7 +214,7 @@ pub(in crate::engine) struct Checkpointer {
     /// The sum over the backlogs of the last report.
     demand_milliwrites: u64,
     minimum_credits: PerSize<MinimumCredit>,
-    /// Until then, a checkpoint with a deadline counts as waiting for a congested link.
+    /// Until then, other output should yield to the commits.
     pub urgent_until: Time,
 }
 

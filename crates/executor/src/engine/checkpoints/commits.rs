@@ -1,5 +1,7 @@
 //! The commits in flight, which only the feed resolves.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{DelegationNumber, Error, Height, Time, TransactionId};
@@ -11,7 +13,7 @@ use crate::engine::ledger::lease::Renewal;
 use crate::engine::ledger::uplink::{PACKET_BYTES, UploadClass, UploadPriority};
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::committed::PendingState;
-use crate::engine::state::delegations::{Delegations, Incarnation};
+use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
 use crate::engine::state::schedule::Urgency;
 
 /// A commit that is valid for longer is repeated after this many blocks, as a shorter one is replaced.
@@ -175,6 +177,21 @@ impl Commits {
             }
         }
         has_deadline
+    }
+
+    /// Returns the revoked delegations whose commit needs more than `duration` to upload.
+    pub fn list_slow_revoked(
+        &self,
+        voters: &Voters,
+        delegations: &Delegations,
+        duration: Duration,
+    ) -> Vec<DelegationIndex> {
+        (self.transmissions.iter())
+            .filter(|it| voters.uplink.exceeds_upload_time(it.request_id, duration))
+            .flat_map(|it| &it.commit.checkpoints)
+            .filter_map(|sent| delegations.find_incarnation(sent.incarnation))
+            .filter(|&index| delegations.schedule.is_revoked(index))
+            .collect()
     }
 
     /// Counts the block at `height` against each commit that has missed it for no known reason.

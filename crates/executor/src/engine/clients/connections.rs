@@ -196,16 +196,14 @@ impl Connections {
 
     /// Returns false if an open with a snapshot of `byte_count` bytes must wait. On a congested link,
     /// the replacements of stalled connections would otherwise leave no room for checkpoints.
-    pub fn admit_snapshot(&mut self, byte_count: usize, now: Time) -> bool {
-        match &mut self.next_snapshot_at {
-            Some(time) if byte_count > MAX_UNPACED_SNAPSHOT_BYTES => {
-                let is_admitted = now >= *time;
-                if is_admitted {
-                    *time = now + Duration::from_secs_f64(byte_count as f64 / SNAPSHOT_BYTES_PER_S);
-                }
-                is_admitted
-            }
-            _ => true,
+    pub fn is_snapshot_due(&self, byte_count: usize, now: Time) -> bool {
+        byte_count <= MAX_UNPACED_SNAPSHOT_BYTES || self.next_snapshot_at <= Some(now)
+    }
+
+    pub fn record_snapshot(&mut self, byte_count: usize, now: Time) {
+        if self.next_snapshot_at.is_some() && byte_count > MAX_UNPACED_SNAPSHOT_BYTES {
+            let duration = Duration::from_secs_f64(byte_count as f64 / SNAPSHOT_BYTES_PER_S);
+            self.next_snapshot_at = Some(now + duration);
         }
     }
 

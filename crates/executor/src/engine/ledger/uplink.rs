@@ -194,6 +194,13 @@ impl Uplink {
         self.cancelled.extend(removed.filter(|commit| commit.is_started).map(|commit| commit.id));
     }
 
+    /// Whether the measured bandwidth needs more than `duration` for the rest of a large commit.
+    pub fn exceeds_upload_time(&self, id: RequestId, duration: Duration) -> bool {
+        let commit = self.queue.iter().find(|it| it.id == id && it.class.size == SizeClass::Large);
+        (commit.zip(self.window.get_limiting_bytes_per_s()))
+            .is_some_and(|(it, rate)| it.unsent.len() as f64 > rate * duration.as_secs_f64())
+    }
+
     /// Whether only a slow link delays the commit.
     pub fn is_progressing(&self, id: RequestId, now: Time) -> bool {
         let timeout = PROGRESS_TIMEOUT + self.window.get_round_trip();

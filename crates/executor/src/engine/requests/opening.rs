@@ -52,6 +52,7 @@ impl Opening<'_> {
         let (mut work_bytes, index) = (OPEN_BYTES, self.find_delegation());
         let gate = index.as_ref().ok().and_then(|index| self.delegations[(*index)?].get_gate());
         let result = match index {
+            Ok(Some(index)) if !self.is_snapshot_due(index) => self.defer_open(),
             Ok(Some(index)) => (self.authorize_open(index, &mut work_bytes))
                 .and_then(|authorization| self.bind_channel(index, authorization)),
             Ok(None) => self.defer_open(),
@@ -109,6 +110,11 @@ impl Opening<'_> {
                 assignment.start_height
             ))),
         }
+    }
+
+    fn is_snapshot_due(&self, index: DelegationIndex) -> bool {
+        let byte_count = self.delegations[index].count_snapshot_bytes();
+        self.channels.connections.is_snapshot_due(byte_count, self.now)
     }
 
     fn defer_open(&mut self) -> Result<(), Error> {
@@ -212,9 +218,7 @@ impl Opening<'_> {
             return self.defer_open();
         }
         let snapshot_bytes = self.delegations[index].count_snapshot_bytes();
-        if !self.channels.connections.admit_snapshot(snapshot_bytes, self.now) {
-            return self.defer_open();
-        }
+        self.channels.connections.record_snapshot(snapshot_bytes, self.now);
         let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
         let delegation = &mut self.delegations[index];
         let address = ChannelAddress { connection: self.connection, channel: id };

@@ -1,0 +1,10 @@
+# Bug 62: automatic revokes reverted matches under congestion
+
+- **Found by** the independent test of histories, and the test of the known limits.
+- **Symptom.** With packet loss on an executor's link, over half of its matches reverted, also with standbys, although each had only 8 kB to commit. With a slow link to the ledger, a received `finish` was rolled back.
+- **Cause.** Uploads left in order, so a final checkpoint waited behind periodic ones. And the connection to the ledger had one flow's share of the link. The rest went to backlogs for clients, to closed connections that the kernel kept retransmitting, and to the snapshots for the connections that replaced them.
+- **Fix.** After 1.7 s of silence a delegation's checkpoint is due at once, gets credit, and overtakes other uploads. While commits are late, backlogged client connections are paced to 3 kB/s, closed ones are reset, and large snapshots are paced. A revoked delegation whose upload is too slow is handed to its standby. The revoke is not postponed.
+- **What failed.** Priority on the ledger connection alone was enough at two thirds of the offered rate, and left 20 to 29 of 40 reverts at a tenth of it. Pacing the backlogged connections as well left 15 to 36. The resets and the paced snapshots, added together, removed the rest.
+- **Cost.** Under such congestion clients wait longer, and a client with a backlog is also slowed when only the path to the ledger is bad.
+- **Remains.** A final checkpoint that needs longer than about 8 s is rolled back, because P4 takes precedence. That of `known/received-finish-is-rolled-back` needs 12 s. Traffic of other processes on the link is beyond the executor's control.
+- **Tests.** `crates/executor/tests/engine/unreachable.rs`; the case `history/auto-revoke-under-lossy-congestion`. The independent check no longer excuses a revert under congestion.
