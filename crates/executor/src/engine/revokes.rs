@@ -85,6 +85,8 @@ impl Engine {
         let mut owners: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
         for index in indexes.into_iter().filter(|&it| !delegations.schedule.is_revoked(it)) {
             let delegation = &delegations[index];
+            // After a promotion, its final checkpoint needs the base that may still be loading.
+            voters.loader.raise_priority(delegation.assignment.number);
             owners.entry(delegation.owner).or_default().push(delegation.assignment.number);
         }
         let budget = delegations.get_budget();

@@ -230,6 +230,11 @@ impl Loader {
     pub fn mark_revoked(&mut self, number: DelegationNumber) {
         let Some(load) = self.loads.get_mut(&number) else { return };
         load.is_revoked = true;
+        self.raise_priority(number);
+    }
+
+    /// Reads the delegation ahead of those without a deadline.
+    pub fn raise_priority(&mut self, number: DelegationNumber) {
         for (_, read) in self.reads.range_mut((number, 0)..=(number, u32::MAX)) {
             let was_queued = self.queue.remove(&read.key);
             read.key.is_unrevoked = false;

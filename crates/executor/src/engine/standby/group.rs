@@ -222,8 +222,8 @@ impl Group {
         self.probe_writers(context).has_timed_out() && is_repeated
     }
 
-    pub fn start_handover(&mut self) {
-        tracing::warn!(group = %self.info.id, "handing the group over to its standby");
+    pub fn start_handover(&mut self, cause: &str) {
+        tracing::warn!(group = %self.info.id, cause, "handing the group over to its standby");
         self.is_handing_over = true;
     }
 

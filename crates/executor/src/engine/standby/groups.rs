@@ -285,7 +285,7 @@ impl Groups {
             return false;
         };
         let time = *self.handover_times.entry(id).or_insert_with(|| {
-            group.start_handover();
+            group.start_handover("its checkpoints do not reach the ledger in time");
             now
         });
         time == now
@@ -302,7 +302,7 @@ impl Groups {
             && group.handle_client_report(context, is_repeated)
         {
             self.handover_times.insert(id, context.now);
-            group.start_handover();
+            group.start_handover("no writer reaches it");
         }
     }
 }
