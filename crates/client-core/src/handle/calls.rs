@@ -40,6 +40,8 @@ pub(super) struct Calls {
     /// The handle has revoked the delegation that it follows, so it neither replays nor resumes it
     /// automatically.
     pub has_revoked: bool,
+    /// `has_revoked` rests only on the request of a cancelled call, which may have had no effect.
+    pub is_revoke_uncertain: bool,
 }
 
 impl CallKind {
@@ -88,7 +90,7 @@ impl Calls {
     }
 
     pub fn observe_successor(&mut self) {
-        self.has_revoked = false;
+        (self.has_revoked, self.is_revoke_uncertain) = (false, false);
         self.queue.iter_mut().for_each(|call| call.has_successor |= call.request_count > 0);
     }
 
@@ -101,6 +103,8 @@ impl Calls {
     pub fn cancel_call(&mut self, kind: CallKind, index: usize) {
         let has_sent = self.take_call(kind, index).is_some_and(|call| call.request_count > 0);
         // The request may still take effect, and an automatic resume would undo it.
-        self.has_revoked |= has_sent && kind == CallKind::Revoke;
+        if has_sent && kind == CallKind::Revoke && !self.has_revoked {
+            (self.has_revoked, self.is_revoke_uncertain) = (true, true);
+        }
     }
 }

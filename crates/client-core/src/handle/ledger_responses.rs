@@ -14,6 +14,7 @@ use leasehold_protocol::{
 use super::channel::Channel;
 use super::lifecycle::{get_changed_keys, get_continuation, list_conflict_keys};
 use super::outcomes::{Recovery, ReplayBase};
+use super::requests::Request;
 use super::{Admission, Credential, Handle, Phase, Startup};
 use crate::batches::Response;
 use crate::core::Context;
@@ -159,6 +160,9 @@ impl Handle {
             outcomes.pipeline.rewind();
         }
         let Some(end) = &info.end else { return };
+        if self.calls.is_revoke_uncertain && self.requests.revoke != Request::Pending {
+            self.calls.has_revoked = self.requests.is_revoked;
+        }
         let replay_deadline =
             self.can_replay().then(|| environment.now + self.options.replay_timeout);
         let is_current = self.has_all_updates && self.outcomes.has_seen(sequence);

@@ -114,7 +114,7 @@ impl Handle {
         let is_complete =
             |call: &mut Call| call.kind == CallKind::Revoke && call.first_poll <= poll;
         while let Some(call) = self.calls.queue.pop_front_if(is_complete) {
-            self.calls.has_revoked = true;
+            (self.calls.has_revoked, self.calls.is_revoke_uncertain) = (true, false);
             let result = CallResult::Revoked(Ok(call.request_count > 0));
             self.outcomes.emit_result(&mut context.environment, result);
         }
