@@ -338,7 +338,10 @@ fn commits_a_growing_checkpoint_with_the_credit_that_it_asks_for() {
         fixture.apply(&mut writer, &encode_put(record, &value)).unwrap();
         fixture.run_blocks(1);
         let PerSize { small, large } = &fixture.demand.backlogs;
-        fixture.credit = small.min_write_count + large.min_write_count;
+        // The blocks without credit let the checkpoint outgrow its estimate.
+        let is_overloaded = (10..14).contains(&record);
+        fixture.credit =
+            if is_overloaded { 0 } else { small.min_write_count + large.min_write_count };
         let lag = writer.count - fixture.get_info(assignment).committed_sequence.0;
         assert!(lag < 10, "{lag} transactions are uncommitted");
     }
