@@ -27,6 +27,30 @@ impl State {
         holder.map(|row| row.assignment.origin)
     }
 
+    /// Returns the owner of an abandoned delegation that keeps `key` private.
+    fn find_withholding_owner(&self, key: &str, view: &RecordView<'_>) -> Option<PrincipalId> {
+        let holders = self.list_private_holders(key, view);
+        holders.iter().find(|row| row.get_outcome().is_some()).map(|row| row.lineage.owner)
+    }
+
+    /// A credit to a withheld record is charged to that record's owner, so it needs room there.
+    fn check_withheld_target(&self, signer: PrincipalId, key: &str) -> Result<(), Error> {
+        if !self.has_private_records() {
+            return Ok(());
+        }
+        let view = RecordReader::new(self).read_record(key);
+        let owner = self.find_withholding_owner(key, &view).filter(|&owner| owner != signer);
+        let Some(owner) = owner.filter(|&it| self.get_quota(it).get_free_bytes() == 0) else {
+            return Ok(());
+        };
+        let (quota, name) = (self.get_quota(owner), &self.get_principal(owner).name);
+        Err(Error::QuotaExceeded {
+            subject: format!("the state of principal {name:?}"),
+            size: quota.usage.get_total_bytes(),
+            limit: quota.limit_bytes,
+        })
+    }
+
     /// Refuses the credits and deposits among `operations` if a target's held amount could exceed the
     /// 64 bits in which reads report it.
     pub(super) fn check_held_amounts(
@@ -48,6 +72,7 @@ impl State {
                         self.hides_record(key, &view, self.get_principal_viewer(signer));
                     if is_private { 0 } else { view.get_held_amount() }
                 };
+                self.check_withheld_target(signer, key)?;
                 let total = totals.entry(key).or_insert_with(read_total);
                 *total = total.checked_add(amount).ok_or_else(|| {
                     Error::Invalid(format!(
@@ -153,6 +178,10 @@ impl PendingBlock {
 
     fn apply_or_defer_credit(&mut self, key: &str, mut held: HeldCredit) {
         let view = RecordReader::new(&self.state).read_record(key);
+        // The payer's usage must not show whether a withheld record exists.
+        if let Some(owner) = self.state.find_withholding_owner(key, &view) {
+            held.payer = owner;
+        }
         let awaited = self.state.find_awaited_origin(&view);
         if awaited.is_none()
             && let Some(balance) = decode_balance(view.value).filter(|&it| it < u64::MAX)

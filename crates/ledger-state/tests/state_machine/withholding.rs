@@ -115,3 +115,20 @@ fn quota_refuses_a_put_alike_for_a_present_and_an_absent_private_record() {
         assert_eq!(present, absent);
     }
 }
+
+#[test]
+fn credit_to_a_withheld_record_is_charged_to_its_owner_whether_or_not_it_exists() {
+    let usages = [ACE, "other/hand/two"].map(|key| {
+        let (mut ledger, _) = revert_private_match();
+        let credit = create_credit(0, key, 1);
+        let abandonment = [credit, Operation::Put { record: 1, value: b"" }];
+        ledger.submit(OTHER_OWNER, create_write(&["other/bank", WALLET], &abandonment)).unwrap();
+        let usage = ledger.state.get_quota(OTHER_OWNER_ID).usage;
+        let change = QuotaChange::Principal { name: "owner".to_owned(), limit_bytes: Some(1) };
+        ledger.submit(ADMINISTRATOR, Body::SetQuota(change)).unwrap();
+        let result = ledger.submit(OTHER_OWNER, create_write(&["other/bank"], &[credit]));
+        assert_matches!(result, Err(Error::QuotaExceeded { .. }));
+        usage
+    });
+    assert_eq!(usages[0], usages[1]);
+}
