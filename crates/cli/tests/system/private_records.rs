@@ -111,7 +111,15 @@ impl Reader {
         for height in start.0 + 1..=end.0 {
             let mut body = self.send_get(&http, &format!("/v1/blocks/{height}"))?;
             let block: leasehold_api::Block = serde_json::from_reader(body.as_reader())?;
-            for Base64(raw) in block.transactions.into_iter().filter_map(|it| it.raw) {
+            let mut encodings = Vec::new();
+            for transaction in block.transactions {
+                let Some(Base64(raw)) = transaction.raw else { continue };
+                match transaction.kind == leasehold_protocol::BUNDLE_KIND_NAME {
+                    true => encodings.extend(leasehold_protocol::decode_bundle(&raw)?),
+                    false => encodings.push(raw),
+                }
+            }
+            for raw in encodings {
                 search("raw transaction", &raw);
                 // These are compressed, and every delegation of the test has the secret.
                 match SignedTransaction::decode(raw)?.transaction.body {
