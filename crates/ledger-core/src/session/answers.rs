@@ -68,7 +68,8 @@ impl Answers {
             }
             _ => state.answer_viewer(query, viewer),
         };
-        Some((read, result.map(|answer| complete_answer(view, &state, answer))))
+        let result = result.map(|answer| complete_answer(view, &read, &state, answer));
+        Some((read, result))
     }
 
     /// Scans one slice.
@@ -89,7 +90,7 @@ impl Answers {
             ))),
             false => listing.scan_slice(state, state.find_viewer(token.as_deref())).transpose()?,
         };
-        let result = result.map(|answer| complete_answer(view, state, answer));
+        let result = result.map(|answer| complete_answer(view, read, state, answer));
         Some((self.scan.take()?.read, result))
     }
 }
@@ -113,12 +114,12 @@ fn select_state<'a>(
     Ok((state, token))
 }
 
-fn complete_answer(view: &View, state: &State, answer: Answer) -> (Height, Answer) {
+fn complete_answer(view: &View, read: &Read, state: &State, answer: Answer) -> (Height, Answer) {
     if matches!(
         answer,
         Answer::Listing { has_more: true, .. } | Answer::DelegationPage { has_more: true, .. }
     ) {
-        view.listed_states.retain_state(state, view.get_height());
+        view.listed_states.retain_state(state, view.get_height(), read.exact_height.is_none());
     }
     (state.get_height(), answer)
 }
