@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::*;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 
+use crate::client::*;
 use crate::fixture::*;
 
 fn get_expiry_height(fixture: &Fixture) -> Height {
@@ -75,6 +78,9 @@ fn leaves_a_follower_that_falls_behind() {
             fixture.advance_time(BLOCK_TIME / 2);
         }
         seal_block(std::slice::from_mut(&mut fixture), None);
+        let lag = fixture.state.get_height() - fixture.engine.get_status(fixture.now).height;
+        // A renewal can be at most 9 blocks ahead of the feed.
+        assert!(lag < 9, "the feed is {lag} blocks behind");
     }
     assert_eq!(fixture.get_info(assignment).end, None);
     assert!(get_expiry_height(&fixture) > fixture.state.get_height() + 10);
@@ -126,4 +132,19 @@ fn keeps_its_links_when_a_pause_delays_their_answers() {
     fixture.connect_attempts.clear();
     fixture.advance_time(Duration::from_millis(100));
     assert_eq!(fixture.connect_attempts, [0; 0]);
+}
+
+#[test]
+fn keeps_some_links_while_a_backlog_delays_all_of_them() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let (mut writer, mut value) = (fixture.open_writer(assignment), vec![0; 30_000]);
+    SmallRng::seed_from_u64(1).fill_bytes(&mut value);
+    fixture.apply(&mut writer, &encode_put(0, &value)).unwrap();
+    fixture.send_credit();
+    fixture.is_partitioned = true;
+    fixture.connect_attempts.clear();
+    fixture.advance_time(Duration::from_secs(4));
+    let is_retained = |node: &NodeIndex| !fixture.connect_attempts.contains(node);
+    assert_eq!((0..5).filter(is_retained).count(), 2);
 }

@@ -36,6 +36,9 @@ const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Any message on a very slow link looks like silence, so the timeout of an established link doubles
 /// up to this many times until it delivers something.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 3;
+/// After a backlog has timed out, this many links get a timeout of 4.8 s.
+const RETAINED_LINK_COUNT: usize = 2;
+const RETAINED_LINK_DOUBLINGS: u32 = 2;
 /// A longer time between two runs of the timers is a pause of this process. The links then get
 /// `PROBE_PERIOD` to deliver the answers that arrived meanwhile.
 const MAX_RUN_INTERVAL: Duration = Duration::from_secs(1);
@@ -298,6 +301,12 @@ impl Voters {
         }
         if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
             self.replace_link(node, now);
+            // All links may be waiting behind that backlog, and a new one would take two more round
+            // trips. The others keep their short timeouts, in case the established ones are dead.
+            let established = self.links.iter_mut().filter(|link| link.nonce.is_some());
+            for link in established.take(RETAINED_LINK_COUNT) {
+                link.timeout_count = link.timeout_count.max(RETAINED_LINK_DOUBLINGS);
+            }
         }
         if now < self.get_probe_deadline() {
             return;
