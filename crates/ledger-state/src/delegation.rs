@@ -9,8 +9,9 @@ use leasehold_machine::DelegationMachine;
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionGrant, AdditionNotice, Affinity, Assignment, CommittedState, Continuation,
-    DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId, Height, KeyList, LeaseId,
-    Outcome, Placement, ProgramStatus, RecordIndex, Sequence, SlotState, Terms, count_grant_bytes,
+    DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId, HOST_FAILURE_PREFIX,
+    Height, KeyList, LeaseId, Outcome, Placement, ProgramStatus, RecordIndex, Sequence, SlotState,
+    Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,8 +95,11 @@ impl Delegation {
     }
 
     /// Returns the leases that a successor avoids, since their hosts may be why its program fails.
-    pub(crate) fn list_failed_leases(&self) -> Vec<LeaseId> {
-        if self.get_program_error().is_none() {
+    /// Before `BlockVersion::Five`, the program's own errors counted too.
+    pub(crate) fn list_failed_leases(&self, counts_any_error: bool) -> Vec<LeaseId> {
+        let is_host_failure =
+            |error: &str| counts_any_error || error.starts_with(HOST_FAILURE_PREFIX);
+        if !self.get_program_error().is_some_and(is_host_failure) {
             return Vec::new();
         }
         let earlier = &self.locality.failed_leases;

@@ -106,7 +106,8 @@ impl PendingBlock {
             reassignment_count: 0,
             has_deleted_temporary: false,
             locality: Locality {
-                failed_leases: predecessor.list_failed_leases(),
+                failed_leases: predecessor
+                    .list_failed_leases(!self.state.uses_rules_of(BlockVersion::Five)),
                 ..predecessor.locality.with_placement(placement)
             },
         });

@@ -128,3 +128,21 @@ fn rebalanced_delegation_stays_on_its_lease_unless_its_region_has_another() {
         ledger.assert_record("match", "moved", Some(info.assignment.number));
     }
 }
+
+#[test]
+fn only_a_failure_of_its_host_makes_a_successor_avoid_a_lease_of_its_region() {
+    let host_failure = format!("{HOST_FAILURE_PREFIX}out of memory");
+    for (error, expected) in [("the program rejected the call", [3, 1]), (&host_failure, [3, 2])] {
+        let mut ledger = create_ledger(&["eu", "us", "eu"]);
+        let first = ledger.submit_delegate(create_request("match", Some("eu"))).unwrap();
+        let leases = [(); 2].map(|()| {
+            let Assignment { number, lease, .. } = get_latest(&ledger, first).assignment;
+            let status = ProgramStatus { next_tick_ms: None, error: Some(error.to_owned()) };
+            let moved = ledger.create_update(number, "", Some(Ending::Moved));
+            let checkpoint = Checkpoint { program_status: Some(Box::new(status)), ..moved };
+            ledger.commit_checkpoint(lease, checkpoint).unwrap();
+            get_latest(&ledger, first).assignment.lease.0
+        });
+        assert_eq!(leases, expected, "{error}");
+    }
+}
