@@ -180,9 +180,11 @@ impl Engine {
         }
         let (height, has_plan) = (self.feed.get_renewal_height(), self.checkpointer.has_plan());
         let ledger_height = self.feed.get_ledger_height();
-        self.voters.set_renewal_late(self.lease.is_renewal_late(ledger_height, now));
+        let is_early = self.voters.is_stalled(now) && self.lease.poll_early_renewal(height);
+        self.voters.set_renewal_late(is_early || self.lease.is_renewal_late(ledger_height, now));
         let pending_reference = self.checkpointer.commits.get_pending_reference(ledger_height);
-        if self.lease.poll_renewal(height, pending_reference, has_plan, &self.voters.loader, now)
+        if (self.lease.poll_renewal(height, pending_reference, has_plan, &self.voters.loader, now)
+            || is_early)
             && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
         {
             context.height = height;

@@ -148,3 +148,20 @@ fn keeps_some_links_while_a_backlog_delays_all_of_them() {
     let is_retained = |node: &NodeIndex| !fixture.connect_attempts.contains(node);
     assert_eq!((0..5).filter(is_retained).count(), 2);
 }
+
+#[test]
+fn renews_with_its_last_height_when_a_backlog_stops_the_feed() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let (mut writer, mut value) = (fixture.open_writer(assignment), vec![0; 30_000]);
+    fixture.apply(&mut writer, &encode_put(0, b"renews")).unwrap();
+    fixture.run_blocks(1);
+    SmallRng::seed_from_u64(1).fill_bytes(&mut value);
+    fixture.apply(&mut writer, &encode_put(0, &value)).unwrap();
+    fixture.stalled_voter = Some(fixture.leader);
+    fixture.run_blocks(1);
+    let height = fixture.state.get_height();
+    fixture.drops_responses = true;
+    fixture.run_blocks(4);
+    assert_eq!(get_expiry_height(&fixture), height + Parameters::default().lease_ttl_blocks);
+}

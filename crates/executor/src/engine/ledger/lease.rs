@@ -42,6 +42,8 @@ struct Lease {
     expiry_height: Height,
     /// The latest `send_time` of an included commit.
     renewal_time: Time,
+    /// That of the last `poll_early_renewal`.
+    early_height: Height,
     /// `Time::MAX` unless a renewal is due.
     renew_at: Time,
     is_drain_committed: bool,
@@ -154,6 +156,7 @@ impl LeaseKeeper {
             reference_height: receipt.height,
             expiry_height,
             renewal_time: send_time,
+            early_height: Height::ZERO,
             renew_at: Time::MAX,
             is_drain_committed: false,
             was_suspended: false,
@@ -200,6 +203,14 @@ impl LeaseKeeper {
         (self.is_draining && !lease.is_drain_committed)
             || loader.needs_intake_update()
             || lease.count_unrenewed_blocks(height, pending_reference) >= RENEWAL_BLOCKS
+    }
+
+    /// Returns whether the caller must renew with `height`, because no later one may be known for
+    /// seconds. That happens once per height.
+    pub fn poll_early_renewal(&mut self, height: Height) -> bool {
+        self.lease.as_mut().is_some_and(|lease| {
+            height > std::mem::replace(&mut lease.early_height, height).max(lease.reference_height)
+        })
     }
 
     /// Decides, after the block at `height`, when the next renewal goes out.

@@ -455,6 +455,11 @@ impl Voters {
                 && !is_followed_within(node, FORWARD_TIMEOUT * (self.links.len() as u32 - 1)))
     }
 
+    /// Whether bulk data is unconfirmed and the feed has stopped, as when the link has just become slow.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.uplink.has_bulk_data() && self.find_live_source(now).is_none()
+    }
+
     pub fn set_renewal_late(&mut self, is_late: bool) {
         self.is_renewal_late = is_late;
     }
