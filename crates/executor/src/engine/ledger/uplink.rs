@@ -17,6 +17,8 @@ const TARGET_DELAY: Duration = BLOCK_TIME;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A path that drops large packets passes the first parts on each connection, while the window is small.
 const MIN_PROGRESS_BYTES: usize = 8 * 1024;
+/// A larger transfer has at least one full-size packet, so its arrival is progress at once.
+const MAX_PACKET_BYTES: usize = 1500;
 /// A smaller commit fits one packet on almost every path.
 pub(in crate::engine) const PACKET_BYTES: usize = 1200;
 /// The measured bandwidth is a lower bound that varies, so plans allow for this factor either way.
@@ -182,7 +184,7 @@ impl Uplink {
         let byte_count = self.window.record_answer(id, now);
         if let Some(byte_count) = byte_count.filter(|&count| count >= MIN_WINDOW_BYTES / 2) {
             self.received_bytes += byte_count;
-            if self.received_bytes >= MIN_PROGRESS_BYTES {
+            if self.received_bytes >= MIN_PROGRESS_BYTES || byte_count > MAX_PACKET_BYTES {
                 self.progress_time = Some(now);
             }
         }
@@ -246,5 +248,18 @@ impl Uplink {
     /// Whether the voter has not confirmed all of the commit.
     pub fn is_incomplete(&self, id: RequestId) -> bool {
         self.is_queued(id) || self.window.is_unanswered(id)
+    }
+}
+
+#[test]
+fn counts_one_transfer_with_a_full_size_packet_as_progress() {
+    for (byte_count, is_progress_expected) in [(1100, false), (2000, true)] {
+        let (mut uplink, now) = (Uplink::new(), Time::ZERO);
+        let class = UploadClass { priority: UploadPriority::Normal, size: SizeClass::Small };
+        uplink.push_commit(1, vec![0; byte_count].into(), class, now);
+        uplink.poll_request(now);
+        uplink.push_commit(2, vec![0; 10_000].into(), class, now);
+        uplink.handle_received(1, now);
+        assert_eq!(uplink.is_progressing(2, now), is_progress_expected);
     }
 }
