@@ -1,4 +1,7 @@
 //! The states on which listings continue, so that all pages of one have the same height.
+//!
+//! A node cannot know that a listing has ended: another node may serve its last page, or its client
+//! may stop early. So it bounds the memory that these states take beyond the retained blocks.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -7,82 +10,105 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::Height;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 
-/// Of those that the retained blocks no longer have.
-const MAX_STATES: u64 = 16;
+/// Bounds the bookkeeping, which is quadratic in it.
+const MAX_STATES: usize = 256;
 /// The longest pause between two pages: 10 minutes.
 const MAX_IDLE_BLOCKS: u64 = 1500;
 
-/// By its height, each state and the node's height at its last page. All clones share them.
+struct Entry {
+    state: State,
+    /// The node's height at the last page.
+    last_use: Height,
+    /// The bytes that no later state has, by the height of the first entry that has them.
+    retained_bytes: BTreeMap<Height, u64>,
+}
+
+#[derive(Default)]
+struct Entries {
+    by_height: BTreeMap<Height, Entry>,
+    /// That of the oldest state of the retained blocks.
+    oldest_height: Height,
+    /// The sum of all `retained_bytes`.
+    total_bytes: u64,
+}
+
+/// All clones share the states.
 #[derive(Clone, Default)]
-pub(crate) struct ListedStates(Arc<Mutex<BTreeMap<Height, (State, Height)>>>);
+pub(crate) struct ListedStates(Arc<Mutex<Entries>>);
 
 impl ListedStates {
     pub fn find_state(&self, height: Height) -> Option<State> {
-        self.lock_states().get(&height).map(|(state, _)| state.clone())
+        self.lock_entries().by_height.get(&height).map(|entry| entry.state.clone())
     }
 
     /// Follows a page of `state` that is not the last. `height` is the node's. Pages rotate over
     /// the nodes, so only that of the first one keeps the state of a short listing.
     pub fn retain_state(&self, state: &State, height: Height, is_first_page: bool) {
-        if is_first_page || height.count_since(state.get_height()) > FEED_RETENTION_BLOCKS / 2 {
-            self.lock_states().insert(state.get_height(), (state.clone(), height));
+        let is_long = height.count_since(state.get_height()) > FEED_RETENTION_BLOCKS / 2;
+        let mut entries = self.lock_entries();
+        if let Some(entry) = entries.by_height.get_mut(&state.get_height()) {
+            entry.last_use = height;
+        } else if (is_first_page || is_long) && state.get_height() >= entries.oldest_height {
+            // An older one would keep bytes that were never measured.
+            let entry =
+                Entry { state: state.clone(), last_use: height, retained_bytes: BTreeMap::new() };
+            entries.by_height.insert(state.get_height(), entry);
         }
     }
 
-    /// Follows each block. A listing may pause for longer the longer it has run, so clients that
-    /// read only first pages do not evict it.
-    pub fn evict_states(&self, latest: &State) {
-        // Each state can differ from the latest in every record.
-        let (height, quota) = (latest.get_height(), latest.get_chain_quota());
-        let max_count =
-            (quota.get_free_bytes() / quota.usage.get_total_bytes().max(1)).clamp(1, MAX_STATES);
-        let mut states = self.lock_states();
-        states.retain(|_, (_, last_use)| height.count_since(*last_use) <= MAX_IDLE_BLOCKS);
-        let mut ranking = Vec::from_iter(
-            states
-                .iter()
-                .map(|(&start, &(_, last_use))| (last_use + last_use.count_since(start), start)),
-        );
-        ranking.retain(|&(_, start)| height.count_since(start) > FEED_RETENTION_BLOCKS);
+    /// Follows each block with which `dropped` leaves the retained blocks. `oldest` is its successor.
+    pub fn evict_states(&self, dropped: &State, oldest: &State, latest: &State) {
+        let mut entries = self.lock_entries();
+        entries.oldest_height = oldest.get_height();
+        entries.add_retained_bytes(dropped, oldest);
+        // A listing may pause for longer the longer it has run, so clients that read only first
+        // pages do not evict it.
+        let candidates = entries.by_height.range(..oldest.get_height());
+        let mut ranking = Vec::from_iter(candidates.map(|(&start, &Entry { last_use, .. })| {
+            let is_in_use = latest.get_height().count_since(last_use) <= MAX_IDLE_BLOCKS;
+            (is_in_use, last_use + last_use.count_since(start), start)
+        }));
         ranking.sort_unstable();
-        for (_, start) in ranking.iter().rev().skip(max_count as usize) {
-            states.remove(start);
+        for (is_in_use, _, start) in ranking {
+            if !is_in_use
+                || entries.by_height.len() > MAX_STATES
+                || entries.total_bytes > latest.get_max_retained_bytes()
+            {
+                entries.remove_entry(start);
+            }
         }
     }
 
-    fn lock_states(&self) -> MutexGuard<'_, BTreeMap<Height, (State, Height)>> {
+    fn lock_entries(&self) -> MutexGuard<'_, Entries> {
         self.0.lock().expect("no thread panics with the lock")
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use leasehold_protocol::{ChainId, Genesis, Parameters, Permission, Principal, PublicKey};
+impl Entries {
+    fn add_retained_bytes(&mut self, dropped: &State, successor: &State) {
+        let range = ..successor.get_height();
+        let (heights, states): (Vec<Height>, Vec<&State>) =
+            self.by_height.range(range).map(|(&height, entry)| (height, &entry.state)).unzip();
+        let Some(last_height) = heights.last() else { return };
+        let byte_counts = dropped.measure_retained_bytes(successor, &states);
+        let last = self.by_height.get_mut(last_height).expect("`heights` has keys of the map");
+        for (height, byte_count) in heights.into_iter().zip(byte_counts).filter(|it| it.1 > 0) {
+            *last.retained_bytes.entry(height).or_default() += byte_count;
+            self.total_bytes += byte_count;
+        }
+    }
 
-    use super::*;
-
-    #[test]
-    fn keeps_only_the_old_states_that_the_free_bytes_of_the_chain_cover() {
-        for (max_state_bytes, is_first_page, expected) in
-            [(1 << 30, true, 16), (1 << 30, false, 0), (1, true, 1)]
-        {
-            let (keys, permissions) = (vec![PublicKey([1; 32])], vec![Permission::Administer]);
-            let genesis = Genesis {
-                chain_id: ChainId([1; 8]),
-                parameters: Parameters { max_state_bytes, ..Parameters::default() },
-                principals: vec![Principal { name: "administrator".to_owned(), keys, permissions }],
-                import_hash: None,
+    /// Moves the bytes that the previous entry shares to that entry.
+    fn remove_entry(&mut self, height: Height) {
+        let removed = self.by_height.remove(&height).expect("the caller found the entry");
+        for (first_height, byte_count) in removed.retained_bytes {
+            let mut holders = self.by_height.range_mut(first_height..height);
+            let Some((&first_height, first)) = holders.next() else {
+                self.total_bytes -= byte_count;
+                continue;
             };
-            let (mut state, states) =
-                (State::from_genesis(&genesis, None).unwrap(), ListedStates::default());
-            for index in 0..100 {
-                state = state.begin_block().finish(0).0;
-                states.evict_states(&state);
-                if index < 30 {
-                    states.retain_state(&state, state.get_height(), is_first_page);
-                }
-            }
-            assert_eq!(states.lock_states().len(), expected, "{max_state_bytes}");
+            let last = holders.next_back().map_or(first, |(_, entry)| entry);
+            *last.retained_bytes.entry(first_height).or_default() += byte_count;
         }
     }
 }

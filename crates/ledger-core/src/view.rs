@@ -211,8 +211,8 @@ impl View {
         let parent_state = std::mem::replace(&mut self.state, block.effects.get_state().clone());
         self.parents.push_back(Arc::new((parent_position, parent_state)));
         self.blocks.push_back(block);
-        self.listed_states.evict_states(&self.state);
         if self.blocks.len() as u64 > FEED_RETENTION_BLOCKS {
+            self.listed_states.evict_states(&self.parents[0].1, &self.parents[1].1, &self.state);
             self.blocks.pop_front();
             self.parents.pop_front();
         }

@@ -26,6 +26,7 @@ mod privacy;
 mod query;
 mod records;
 mod restore;
+mod retention;
 mod snapshot;
 mod state;
 mod store;

@@ -7,7 +7,7 @@ use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Access, Answer, Body, Consistency, Delegate, DelegationNumber, Demand, Height, KeyList,
-    ModelSlot, Query, Scope, Token, WatchFilter,
+    ModelSlot, Query, QuotaChange, Scope, Token, WatchFilter,
 };
 
 use crate::fixture::*;
@@ -128,6 +128,83 @@ fn a_listing_continues_on_the_state_of_its_first_page_until_it_is_idle() {
     assert_eq!(list_page(&mut node, Consistency::AtHeight(height + 1), "a"), Err("gap"));
     (0..1501).for_each(|_| drop(node.run_block()));
     assert_eq!(list_page(&mut node, Consistency::AtHeight(height), "a"), Err("gap"));
+}
+
+/// Returns a node whose listings may retain 1 MiB, with the records `a`, `b` and `c`.
+fn start_node_with_small_limit() -> Node {
+    let mut node = Node::start_leading();
+    node.submit_body(ALICE, Body::SetQuota(QuotaChange::Chain(8 << 20)));
+    ["a", "b", "c"].iter().for_each(|key| node.submit_body(ALICE, create_write(key, b"old")));
+    node.run_block();
+    node
+}
+
+/// Replaces `record_count` records of 60 kB, one in each block.
+fn write_large_records(node: &mut Node, record_count: usize, byte: u8) {
+    for index in 0..record_count {
+        node.submit_body(ALICE, create_write(&format!("world/{index}"), &[byte; 60_000]));
+        node.run_block();
+    }
+}
+
+fn start_listing(node: &mut Node) -> Height {
+    list_page(node, Consistency::MinHeight(Height(0)), "").unwrap().0
+}
+
+/// Returns whether each of `heights` can be listed once it has left the retained blocks.
+fn probe_heights(node: &mut Node, heights: &[Height]) -> Vec<bool> {
+    (0..=FEED_RETENTION_BLOCKS).for_each(|_| drop(node.run_block()));
+    heights.iter().map(|&it| list_page(node, Consistency::AtHeight(it), "a").is_ok()).collect()
+}
+
+#[test]
+fn listings_retain_at_most_an_eighth_of_max_state_bytes() {
+    let mut node = start_node_with_small_limit();
+    write_large_records(&mut node, 7, 0);
+    let heights = [1, 2, 3, 4, 5].map(|round| {
+        let height = start_listing(&mut node);
+        write_large_records(&mut node, 7, round);
+        height
+    });
+    assert_eq!(probe_heights(&mut node, &heights), [false, false, false, true, true]);
+}
+
+#[test]
+fn listings_are_charged_once_for_shared_and_for_repeatedly_changed_records() {
+    let mut node = start_node_with_small_limit();
+    write_large_records(&mut node, 12, 0);
+    let heights = [(); 20].map(|()| {
+        node.run_block();
+        start_listing(&mut node)
+    });
+    (1..5).for_each(|round| write_large_records(&mut node, 12, round));
+    assert_eq!(probe_heights(&mut node, &heights), [true; 20]);
+}
+
+#[test]
+fn records_stay_charged_until_the_last_listing_that_shares_them_is_evicted() {
+    let mut node = start_node_with_small_limit();
+    write_large_records(&mut node, 12, 0);
+    let first = start_listing(&mut node);
+    node.run_block();
+    let second = start_listing(&mut node);
+    write_large_records(&mut node, 12, 1);
+    // Its second page gives `first` the highest rank.
+    assert_eq!(probe_heights(&mut node, &[first]), [true]);
+    let third = start_listing(&mut node);
+    write_large_records(&mut node, 12, 2);
+    assert_eq!(probe_heights(&mut node, &[first, second, third]), [true, false, false]);
+}
+
+#[test]
+fn a_later_page_retains_its_state_only_if_the_listing_is_long() {
+    for (block_count, expected) in [(1, false), (FEED_RETENTION_BLOCKS - 1, true)] {
+        let mut node = start_node_with_small_limit();
+        let height = node.get_view().get_height();
+        (0..block_count).for_each(|_| drop(node.run_block()));
+        list_page(&mut node, Consistency::AtHeight(height), "a").unwrap();
+        assert_eq!(probe_heights(&mut node, &[height]), [expected]);
+    }
 }
 
 #[test]

@@ -59,6 +59,10 @@ impl ByteMap {
         self.copied_bytes
     }
 
+    pub fn get_root(&self) -> &Node {
+        &self.root
+    }
+
     pub fn iterate_pages(&self) -> impl Iterator<Item = &Page> {
         self.root.iterate_pages(&[]).filter(|page| !page.is_empty())
     }

@@ -133,6 +133,36 @@ impl<R: Row> Table<R> {
         self.update_slot(id, Option::take)
     }
 
+    /// Calls `visit` with each row that `successor` does not share.
+    pub fn visit_replaced_rows(&self, successor: &Self, mut visit: impl FnMut(&SharedRow<R>)) {
+        // Each node has the node of `successor` for the same IDs, if that is known.
+        let other_root =
+            successor.root.as_ref().filter(|_| successor.root_shift == self.root_shift);
+        let mut stack = Vec::from_iter(self.root.as_ref().map(|root| (root, other_root)));
+        while let Some((node, other)) = stack.pop() {
+            match node.as_ref() {
+                _ if other.is_some_and(|other| Arc::ptr_eq(node, other)) => {}
+                Node::Branch(children) => {
+                    let find_other = |index: usize| match other?.as_ref() {
+                        Node::Branch(children) => children[index].as_ref(),
+                        Node::Leaf(_) => None,
+                    };
+                    let pair = |index: usize| Some((children[index].as_ref()?, find_other(index)));
+                    stack.extend((0..FANOUT).filter_map(pair));
+                }
+                Node::Leaf(rows) => {
+                    let is_replaced = |row: &&SharedRow<R>| !successor.contains_row(row);
+                    rows.iter().flatten().filter(is_replaced).for_each(&mut visit);
+                }
+            }
+        }
+    }
+
+    /// Compares by identity.
+    pub fn contains_row(&self, row: &SharedRow<R>) -> bool {
+        self.get_row(row.id).is_some_and(|it| Arc::ptr_eq(it, row))
+    }
+
     fn spans_id(&self, id: u64) -> bool {
         id >> self.root_shift < FANOUT as u64
     }
@@ -196,6 +226,22 @@ mod tests {
 
         fn compute_digest(&self) -> Digest {
             Digest::from(*self) + 1
+        }
+    }
+
+    #[test]
+    fn visits_the_rows_that_a_successor_has_replaced_or_removed() {
+        let mut table = Table::default();
+        (0..1000).for_each(|id: u64| table.insert_row(id.into_shared()));
+        // The second ID adds levels to the tree.
+        for new_id in [1000, 1 << 40] {
+            let (mut successor, mut ids) = (table.clone(), Vec::new());
+            successor.insert_row(new_id.into_shared());
+            successor.update_row(17, |_| {});
+            successor.remove_row(999);
+            table.visit_replaced_rows(&successor, |shared| ids.push(shared.row));
+            ids.sort_unstable();
+            assert_eq!(ids, [17, 999]);
         }
     }
 

@@ -81,6 +81,43 @@ impl Node {
         copied_bytes
     }
 
+    /// Calls `visit` with each node that the tree `successor` does not share.
+    pub fn visit_replaced_nodes(&self, successor: &Self, visit: &mut impl FnMut(&Self)) {
+        let counterpart = successor.find_counterpart(self);
+        if counterpart.is_some_and(|it| std::ptr::eq(it, self)) {
+            return;
+        }
+        visit(self);
+        let shared = counterpart.map_or(&[][..], |it| &it.children);
+        for child in &self.children {
+            if !shared.iter().any(|it| Arc::ptr_eq(it, child)) {
+                child.visit_replaced_nodes(successor, visit);
+            }
+        }
+    }
+
+    pub fn contains_node(&self, node: &Self) -> bool {
+        self.find_counterpart(node).is_some_and(|it| std::ptr::eq(it, node))
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        (self.page.count_bytes() + size_of_val(&self.children[..])) as u64
+    }
+
+    /// Returns the node of this tree that has the level of `node`, and covers its first key.
+    fn find_counterpart(&self, node: &Self) -> Option<&Self> {
+        let (mut leaf, mut level) = (node, 0);
+        while let Some(child) = leaf.children.first() {
+            (leaf, level) = (child, level + 1);
+        }
+        let key = if leaf.page.is_empty() { &[] } else { leaf.page.get_key(0) };
+        let path: SmallVec<[&Self; 8]> = std::iter::successors(Some(self), |parent| {
+            (!parent.is_leaf()).then(|| &*parent.children[parent.find_child(key)])
+        })
+        .collect();
+        path.into_iter().nth_back(level)
+    }
+
     fn count_shared_bytes(node: &Arc<Self>) -> u64 {
         if Arc::strong_count(node) > 1 { node.page.count_bytes() as u64 } else { 0 }
     }
