@@ -6,4 +6,4 @@
 - **Fix.** From block version 5, the signer pays for every record that it overwrites and may not read. Neither a refusal nor its later usage depends on the old record.
 - **Cost.** At its quota, such a principal cannot shrink that record, though it can delete it.
 - **Tests.** `quota_refuses_a_put_alike_for_a_present_and_an_absent_private_record`; the case `guards/quota-error-reveals-private-records`.
-- **Second path.** The independent review of the fixes showed the same with a credit, which was charged to its payer only if it created its target. A credit to a record that stays private after an abandonment is now charged to that record's owner. The tests are `credit_to_a_withheld_record_is_charged_to_its_owner_whether_or_not_it_exists` and the case `guards/quota-error-reveals-credited-private-records`. The byte totals of the owner and of the chain are public, and still change.
+- **Second path.** A credit showed the same: see [bug 157](bug-157-quota-error-reveals-credited-private-records.md).

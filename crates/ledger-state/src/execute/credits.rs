@@ -1,8 +1,9 @@
 //! Credits to records.
 //!
-//! A credit is applied at once unless its target is locked, belongs to a resumable delegation, or
-//! has no integer that can take it. The rest is held, and is tried again by whatever changes the
-//! target or its lock. [`super::settlement`] does that for the keys of a delegation that has ended.
+//! A credit is applied at once unless its target is locked, belongs to a resumable delegation, is
+//! withheld from its payer, or has no integer that can take it. The rest is held, and is tried again
+//! by whatever changes the target or its lock. [`super::settlement`] does that for the keys of a
+//! delegation that has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,30 +28,6 @@ impl State {
         holder.map(|row| row.assignment.origin)
     }
 
-    /// Returns the owner of an abandoned delegation that keeps `key` private.
-    fn find_withholding_owner(&self, key: &str, view: &RecordView<'_>) -> Option<PrincipalId> {
-        let holders = self.list_private_holders(key, view);
-        holders.iter().find(|row| row.get_outcome().is_some()).map(|row| row.lineage.owner)
-    }
-
-    /// A credit to a withheld record is charged to that record's owner, so it needs room there.
-    fn check_withheld_target(&self, signer: PrincipalId, key: &str) -> Result<(), Error> {
-        if !self.has_private_records() {
-            return Ok(());
-        }
-        let view = RecordReader::new(self).read_record(key);
-        let owner = self.find_withholding_owner(key, &view).filter(|&owner| owner != signer);
-        let Some(owner) = owner.filter(|&it| self.get_quota(it).get_free_bytes() == 0) else {
-            return Ok(());
-        };
-        let (quota, name) = (self.get_quota(owner), &self.get_principal(owner).name);
-        Err(Error::QuotaExceeded {
-            subject: format!("the state of principal {name:?}"),
-            size: quota.usage.get_total_bytes(),
-            limit: quota.limit_bytes,
-        })
-    }
-
     /// Refuses the credits and deposits among `operations` if a target's held amount could exceed the
     /// 64 bits in which reads report it.
     pub(super) fn check_held_amounts(
@@ -72,7 +49,6 @@ impl State {
                         self.hides_record(key, &view, self.get_principal_viewer(signer));
                     if is_private { 0 } else { view.get_held_amount() }
                 };
-                self.check_withheld_target(signer, key)?;
                 let total = totals.entry(key).or_insert_with(read_total);
                 *total = total.checked_add(amount).ok_or_else(|| {
                     Error::Invalid(format!(
@@ -176,12 +152,44 @@ impl PendingBlock {
         amount
     }
 
-    fn apply_or_defer_credit(&mut self, key: &str, mut held: HeldCredit) {
-        let view = RecordReader::new(&self.state).read_record(key);
-        // The payer's usage must not show whether a withheld record exists.
-        if let Some(owner) = self.state.find_withholding_owner(key, &view) {
-            held.payer = owner;
+    /// A credit to a record that is withheld from its payer stays held. Otherwise the payer's usage
+    /// would show whether the record is present.
+    fn apply_or_defer_credit(&mut self, key: &str, held: HeldCredit) {
+        let origins = self.state.list_withholding_origins(key, held.payer);
+        if origins.is_empty() {
+            return self.apply_credit_unless_locked(key, held);
         }
+        self.state.store_held_credit(key, &held, None);
+        origins.into_iter().for_each(|origin| self.state.maps.private.withhold_key(key, origin));
+    }
+
+    /// Queues the held credits of `keys`, which `origin` no longer withholds.
+    pub(super) fn queue_withheld_credits(&mut self, origin: DelegationNumber, keys: &[String]) {
+        for key in keys {
+            if let Some(held) = self.state.find_held_credit(key) {
+                self.state.store_held_credit(key, &held, Some(origin));
+            }
+        }
+        // Due refunds come first, and then start on the waiting list themselves.
+        if self.state.iterate_waiting_keys(origin).next().is_some()
+            && !self.state.has_due_refunds(self.state.get_latest_row(origin))
+        {
+            self.apply_waiting_credits(origin);
+        }
+    }
+
+    /// Precedes a write or a lock of `key` by `signer`. If neither it nor the payer may read the record,
+    /// the credit follows the write. Otherwise the result would show whether the record was too short.
+    pub(super) fn apply_credit_before_change(&mut self, signer: PrincipalId, key: &str) {
+        let Some(held) = self.state.find_held_credit(key) else { return };
+        match self.state.list_withholding_origins(key, signer).is_empty() {
+            true => self.apply_credit_unless_locked(key, held),
+            false => self.apply_or_defer_credit(key, held),
+        }
+    }
+
+    fn apply_credit_unless_locked(&mut self, key: &str, mut held: HeldCredit) {
+        let view = RecordReader::new(&self.state).read_record(key);
         let awaited = self.state.find_awaited_origin(&view);
         if awaited.is_none()
             && let Some(balance) = decode_balance(view.value).filter(|&it| it < u64::MAX)

@@ -278,6 +278,7 @@ impl PendingBlock {
             let keys = self.state.maps.private.end_withholding(row.assignment.origin);
             keys.iter().for_each(|key| self.log.push_write(key));
             self.publish_records(&row);
+            self.queue_withheld_credits(row.assignment.origin, &keys);
         }
     }
 

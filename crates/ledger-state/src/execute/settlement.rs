@@ -180,7 +180,7 @@ impl PendingBlock {
         self.prerequisite_quota -= allowance - self.payment_quota;
         self.payment_quota = outcome_quota;
         result?;
-        keys.for_each(|key| self.settle_record(key));
+        keys.for_each(|key| self.settle_record(change.signer, key));
         Ok(())
     }
 
@@ -197,10 +197,10 @@ impl PendingBlock {
     }
 
     /// The record's holder, if it has one, has no due refunds.
-    fn settle_record(&mut self, key: &str) {
+    fn settle_record(&mut self, signer: PrincipalId, key: &str) {
         let view = RecordReader::new(&self.state).read_record(key);
         if self.state.is_unsettled(&view) {
-            self.retry_credits([key]);
+            self.apply_credit_before_change(signer, key);
         } else if view.value.is_none() && view.holder.is_some_and(|it| it.get_outcome().is_some()) {
             let version = view.version;
             self.state.store_records(&[RecordWrite { key, value: None, version, payer: None }]);
@@ -278,7 +278,7 @@ impl PendingBlock {
         }
     }
 
-    fn apply_waiting_credits(&mut self, origin: DelegationNumber) {
+    pub(super) fn apply_waiting_credits(&mut self, origin: DelegationNumber) {
         self.log.settled_origins.push(origin);
         // Only a prefix makes a list longer than `MAX_RECORDS`.
         let max_count = match self.state.uses_rules_of(BlockVersion::Four) {

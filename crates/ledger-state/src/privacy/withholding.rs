@@ -4,13 +4,13 @@
 //! as long as the delegation would have been resumable. Its locks show most of them. The entries
 //! here cover the others: the absent keys under its prefixes, and the records that payments change.
 
-use leasehold_protocol::DelegationNumber;
+use leasehold_protocol::{DelegationNumber, PrincipalId};
 
 use super::PrivatePrefixes;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::prefixes::encode_prefix;
-use crate::records::RecordView;
+use crate::records::{RecordReader, RecordView};
 
 /// An entry's first byte, which no private prefix has.
 #[derive(Clone, Copy)]
@@ -58,7 +58,7 @@ impl PrivatePrefixes {
         keys
     }
 
-    /// Follows a payment to or from a record that `origin` withheld.
+    /// Follows a payment to or from a record that `origin` withheld, or a credit that waits for it.
     pub fn withhold_key(&mut self, key: &str, origin: DelegationNumber) {
         self.insert_claim(EntryKind::Key, key, origin);
     }
@@ -128,6 +128,23 @@ impl State {
             origins.extend(private.list_enclosing_origins(key));
         }
         origins.into_iter().map(|origin| self.get_latest_row(origin)).filter(is_private).collect()
+    }
+
+    /// Returns the origins of the abandoned delegations that withhold `key` from `principal`.
+    pub(crate) fn list_withholding_origins(
+        &self,
+        key: &str,
+        principal: PrincipalId,
+    ) -> Vec<DelegationNumber> {
+        if !self.has_private_records() {
+            return Vec::new();
+        }
+        let (view, viewer) =
+            (RecordReader::new(self).read_record(key), self.get_principal_viewer(principal));
+        let is_withholding =
+            |row: &&Delegation| row.get_outcome().is_some() && self.is_restricted(row, viewer);
+        let rows = self.list_private_holders(key, &view).into_iter().filter(is_withholding);
+        rows.map(|row| row.assignment.origin).collect()
     }
 
     /// Returns the abandoned delegations that withhold a prefix which begins `prefix`, or that it begins.

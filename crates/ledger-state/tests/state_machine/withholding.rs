@@ -117,18 +117,57 @@ fn quota_refuses_a_put_alike_for_a_present_and_an_absent_private_record() {
 }
 
 #[test]
-fn credit_to_a_withheld_record_is_charged_to_its_owner_whether_or_not_it_exists() {
-    let usages = [ACE, "other/hand/two"].map(|key| {
-        let (mut ledger, _) = revert_private_match();
-        let credit = create_credit(0, key, 1);
-        let abandonment = [credit, Operation::Put { record: 1, value: b"" }];
+fn abandoning_credit_changes_no_total_by_the_presence_of_its_private_target() {
+    let [present, absent, public] = [ACE, "other/hand/two", "other/public"].map(|key| {
+        let (mut ledger, number) = revert_private_match();
+        let abandonment = [create_credit(0, key, 1), Operation::Put { record: 1, value: b"" }];
         ledger.submit(OTHER_OWNER, create_write(&["other/bank", WALLET], &abandonment)).unwrap();
-        let usage = ledger.state.get_quota(OTHER_OWNER_ID).usage;
-        let change = QuotaChange::Principal { name: "owner".to_owned(), limit_bytes: Some(1) };
-        ledger.submit(ADMINISTRATOR, Body::SetQuota(change)).unwrap();
-        let result = ledger.submit(OTHER_OWNER, create_write(&["other/bank"], &[credit]));
-        assert_matches!(result, Err(Error::QuotaExceeded { .. }));
-        usage
+        let (state, owner) = (&ledger.state, ledger.find_info(number).unwrap().owner);
+        [state.get_quota(OTHER_OWNER_ID), state.get_quota(owner), state.get_chain_quota()]
+            .map(|quota| quota.usage)
     });
-    assert_eq!(usages[0], usages[1]);
+    assert_eq!(present, absent);
+    assert_eq!(present[1], public[1], "the owner's usage must not show the record's size");
+}
+
+#[test]
+fn usage_after_a_credit_is_alike_for_a_present_and_an_absent_private_record() {
+    let abandon = create_deposit(WALLET, 1);
+    for credit_index in [0, 1] {
+        let [present, absent] = [ACE, "other/hand/two"].map(|key| {
+            let (mut ledger, _) = revert_private_match();
+            let mut bodies = vec![abandon.clone()];
+            bodies.insert(credit_index, create_write(&["other/bank"], &[create_credit(0, key, 1)]));
+            bodies.into_iter().for_each(|body| drop(ledger.submit(OTHER_OWNER, body).unwrap()));
+            let change = QuotaChange::Principal { name: "other".to_owned(), limit_bytes: Some(1) };
+            ledger.submit(ADMINISTRATOR, Body::SetQuota(change)).unwrap();
+            ledger.submit(OTHER_OWNER, create_put("other/new", ""))
+        });
+        assert_matches!(&absent, Err(Error::QuotaExceeded { .. }));
+        assert_eq!(present, absent, "credit_index {credit_index}");
+    }
+}
+
+#[test]
+fn credit_to_a_withheld_record_is_applied_before_the_owners_next_write() {
+    for (key, balance) in [(ACE, 7), (ABSENT, 0)] {
+        let (mut ledger, _) = revert_private_match();
+        ledger.submit(OTHER_OWNER, create_deposit(WALLET, 1)).unwrap();
+        let credit = create_write(&["other/bank"], &[create_credit(0, key, 5)]);
+        ledger.submit(OTHER_OWNER, credit).unwrap();
+        let debit = Operation::Add { record: 0, offset: 0, delta: -5 };
+        ledger.submit(OWNER, create_write(&[key], &[debit])).unwrap();
+        assert_eq!(read_balance(&ledger, key), (balance, 0));
+    }
+}
+
+#[test]
+fn credit_to_a_withheld_record_follows_a_put_by_a_principal_that_may_not_read_it() {
+    for key in [ACE, ABSENT] {
+        let (mut ledger, _) = revert_private_match();
+        let credit = create_write(&["other/bank"], &[create_credit(0, key, 5)]);
+        ledger.submit(OTHER_OWNER, credit).unwrap();
+        ledger.submit(OTHER_OWNER, create_put(key, "\0\0\0\0\0\0\0\0")).unwrap();
+        assert_eq!(read_balance(&ledger, key), (5, 0));
+    }
 }
