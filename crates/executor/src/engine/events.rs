@@ -293,7 +293,9 @@ impl Engine {
     fn complete_block(&mut self, height: Height, now: Time) {
         // While renewals are lost too, the lease's expiry decides.
         let round_trip_blocks = self.voters.uplink.count_round_trip_blocks();
-        if !self.lease.is_renewal_overdue(height.saturating_sub(round_trip_blocks)) {
+        if !self.lease.is_renewal_overdue(height.saturating_sub(round_trip_blocks))
+            && !self.voters.is_before_route(height)
+        {
             self.checkpointer.commits.count_stalls(&self.voters, &self.delegations, height, now);
         }
         self.counters.expired_commits += self.checkpointer.commits.release_expired(

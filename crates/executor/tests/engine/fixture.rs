@@ -384,9 +384,10 @@ impl Fixture {
                     answer: Answer::ModelPart(part.unwrap_or_default()),
                 }
             }
-            // A follower forwards only in the tests of a stalled or cut link.
+            // A follower forwards only as the feed's source, and in the tests of a faulty link.
             LedgerRequest::Commit { id, .. }
                 if node != self.leader
+                    && self.find_feed_source() != Some(node)
                     && self.stalled_voter.is_none()
                     && self.cut_voters.is_empty()
                     && self.link.max_request_bytes.is_none() =>

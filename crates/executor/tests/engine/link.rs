@@ -13,6 +13,10 @@ pub struct Link {
     pub delay: Duration,
     /// A larger request is lost, and blocks its connection as in TCP.
     pub max_request_bytes: Option<usize>,
+    /// `max_request_bytes` does not apply to the paths to these voters.
+    pub intact_voters: Vec<NodeIndex>,
+    /// The length of the bottleneck's queue. Closing a connection discards only what is behind it.
+    pub queue_time: Option<Duration>,
     blocked_voters: BTreeSet<NodeIndex>,
     idle_time: Time,
     requests: VecDeque<(Time, NodeIndex, LedgerRequest)>,
@@ -21,7 +25,9 @@ pub struct Link {
 impl Link {
     pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest, now: Time) {
         let byte_count = encode_value(&request).len();
-        if self.max_request_bytes.is_some_and(|max_bytes| byte_count > max_bytes) {
+        if self.max_request_bytes.is_some_and(|max_bytes| byte_count > max_bytes)
+            && !self.intact_voters.contains(&node)
+        {
             self.blocked_voters.insert(node);
         }
         if !self.blocked_voters.contains(&node) {
@@ -33,8 +39,18 @@ impl Link {
 
     pub fn reset_connection(&mut self, node: NodeIndex, now: Time) {
         self.blocked_voters.remove(&node);
+        let request_count = self.requests.len();
         self.requests.retain(|(_, other, _)| *other != node);
-        self.idle_time = self.requests.back().map_or(now, |(time, ..)| *time - self.delay);
+        match self.queue_time {
+            None => self.idle_time = self.requests.back().map_or(now, |it| it.0 - self.delay),
+            Some(queue_time) if self.requests.len() < request_count => {
+                self.idle_time = self.idle_time.min(now + queue_time);
+                self.requests
+                    .iter_mut()
+                    .for_each(|it| it.0 = it.0.min(self.idle_time + self.delay));
+            }
+            Some(_) => {}
+        }
     }
 
     pub fn get_deadline(&self) -> Time {

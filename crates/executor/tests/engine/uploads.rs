@@ -61,6 +61,47 @@ fn ends_only_the_delegation_whose_packets_are_too_large() {
 }
 
 #[test]
+fn commits_through_a_follower_while_other_paths_drop_large_packets() {
+    // Voter 2 leads.
+    for intact_voters in [vec![0, 1, 3, 4], vec![1, 3, 4]] {
+        for byte_count in [1500, 6000, 30_000] {
+            let mut fixture = Fixture::new();
+            let mut game = Match::start(&mut fixture, "m");
+            fixture.link.max_request_bytes = Some(1400);
+            fixture.link.intact_voters = intact_voters.clone();
+            for step in 0..100 {
+                game.write_bytes(&mut fixture, byte_count);
+                fixture.run_blocks(1);
+                let context = format!("{byte_count} bytes, {intact_voters:?}, block {step}");
+                assert_eq!(fixture.get_info(game.assignment).revoke_height, None, "{context}");
+                assert!(game.count_uncommitted(&fixture) < 20, "{context}");
+            }
+            fixture.link.max_request_bytes = None;
+            fixture.run_blocks(40);
+            assert_eq!(game.count_uncommitted(&fixture), 0);
+            assert_eq!(fixture.find_feed_source(), Some(fixture.leader));
+        }
+    }
+}
+
+#[test]
+fn revokes_nothing_when_a_link_with_a_queue_slows_to_64_kbit_per_s() {
+    for (queue_ms, round_trip_ms) in [(1000, 0), (2000, 600), (500, 900), (1000, 900), (1000, 1100)]
+    {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        fixture.link.bytes_per_s = Some(8000.0);
+        fixture.link.queue_time = Some(Duration::from_millis(queue_ms));
+        game.write_bytes(&mut fixture, 30_000);
+        fixture.link.delay = Duration::from_millis(round_trip_ms);
+        fixture.run_blocks(100);
+        let info = fixture.get_info(game.assignment);
+        let result = (info.revoke_height, info.end, game.count_uncommitted(&fixture));
+        assert_eq!(result, (None, None, 0), "queue {queue_ms} ms, round trip {round_trip_ms} ms");
+    }
+}
+
+#[test]
 fn revokes_nothing_after_a_partition_that_the_lease_survives() {
     let mut fixture = Fixture::new();
     let mut game = Match::start(&mut fixture, "m");

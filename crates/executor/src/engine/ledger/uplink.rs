@@ -112,6 +112,16 @@ impl Uplink {
         self.window.get_limiting_bytes_per_s().is_some()
     }
 
+    /// Whether bulk data has been unanswered for far longer than `TARGET_DELAY`.
+    pub fn has_late_bulk_data(&self, now: Time) -> bool {
+        self.has_bulk_data() && self.is_late(now)
+    }
+
+    /// Whether a new route would discard parts that a slow link has carried.
+    pub fn has_slow_upload(&self) -> bool {
+        self.is_slow() && self.queue.iter().any(|commit| commit.is_started)
+    }
+
     pub fn count_round_trip_blocks(&self) -> u64 {
         self.window.get_round_trip().div_duration_f64(BLOCK_TIME).round() as u64
     }

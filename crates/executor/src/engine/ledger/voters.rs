@@ -29,6 +29,8 @@ const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
 const MAX_LAG_BLOCKS: u64 = 2;
 /// A working follower stays the route until the leader's link has been prompt for this long.
 const PROBATION_TIME: Duration = Duration::from_secs(10);
+/// A voter whose upload timed out is not refused as the source once the feed has been silent this long.
+const MAX_REROUTE_TIME: Duration = Duration::from_secs(2);
 /// Lets another voter supply the blocks that this one no longer has.
 const FEED_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// A silent link is replaced, because TCP's own retransmissions back off beyond a lease.
@@ -64,6 +66,9 @@ struct Link {
     is_lagging: bool,
     /// The link was slow or silent while the feed worked.
     probation_until: Time,
+    /// An upload timed out, so other voters are preferred until this time. A status cannot show that
+    /// the path has recovered, because it may drop only large packets.
+    upload_retry_at: Time,
     /// The voter is a follower that knows a leader.
     can_relay: bool,
     round_trip: Option<Duration>,
@@ -97,6 +102,8 @@ pub(in crate::engine) struct Voters {
     is_renewal_late: bool,
     /// The greatest height in a status.
     known_height: Height,
+    /// `known_height` when the feed last resumed on a new source after missing several blocks.
+    route_height: Height,
     /// The shortest among the established links, at the last status.
     min_round_trip: Option<Duration>,
     last_bypass: NodeIndex,
@@ -121,6 +128,7 @@ impl Voters {
             is_renewal_overdue: false,
             is_renewal_late: false,
             known_height: Height::ZERO,
+            route_height: Height::ZERO,
             min_round_trip: None,
             last_bypass: 0,
             probe_at: Time::ZERO,
@@ -153,6 +161,11 @@ impl Voters {
 
     fn find_source(&self) -> Option<NodeIndex> {
         Some(self.feed.as_ref()?.source?.0)
+    }
+
+    /// Whether the block at `height` precedes the route, so that no upload on it could meet the block.
+    pub fn is_before_route(&self, height: Height) -> bool {
+        height <= self.route_height
     }
 
     pub fn get_leader_round_trip(&self) -> Duration {
@@ -300,6 +313,7 @@ impl Voters {
             self.grace_until = now + PROBE_PERIOD;
         }
         if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
+            self.record_late_upload(now);
             self.replace_link(node, now);
             // All links may be waiting behind that backlog, and a new one would take two more round
             // trips. The others keep their short timeouts, in case the established ones are dead.
@@ -348,6 +362,25 @@ impl Voters {
         }
     }
 
+    /// Precedes a change of the source. Without a working feed, the fault is not the upload's.
+    fn record_late_upload(&mut self, now: Time) {
+        if let Some(source) =
+            self.find_live_source(now).filter(|_| self.uplink.has_late_bulk_data(now))
+        {
+            self.links[usize::from(source)].upload_retry_at = now + PROBATION_TIME;
+        }
+    }
+
+    /// Whether an upload to `node` has timed out more recently than any to some current follower.
+    fn has_better_upload_route(&self, node: NodeIndex, now: Time) -> bool {
+        let retry_at = self.links[usize::from(node)].upload_retry_at;
+        let is_better = |it: &Link| it.can_relay && !it.is_lagging && it.upload_retry_at < retry_at;
+        now < retry_at
+            && !self.is_renewal_overdue
+            && self.feed.as_ref().is_some_and(|feed| now < feed.progress_time + MAX_REROUTE_TIME)
+            && self.links.iter().any(is_better)
+    }
+
     fn replace_link(&mut self, node: NodeIndex, now: Time) {
         self.handle_disconnected(node);
         self.links[usize::from(node)].pending_since = Some(now);
@@ -369,8 +402,13 @@ impl Voters {
 
     pub fn handle_disconnected(&mut self, node: NodeIndex) {
         let link = &mut self.links[usize::from(node)];
-        let Link { timeout_count, connect_timeout_count, probation_until, .. } = *link;
-        *link = Link { timeout_count, connect_timeout_count, probation_until, ..Link::default() };
+        *link = Link {
+            timeout_count: link.timeout_count,
+            connect_timeout_count: link.connect_timeout_count,
+            probation_until: link.probation_until,
+            upload_retry_at: link.upload_retry_at,
+            ..Link::default()
+        };
         self.forget_leader(node);
         if let Some(feed) = &mut self.feed {
             feed.source.take_if(|source| source.0 == node);
@@ -380,6 +418,9 @@ impl Voters {
     /// Returns whether the node is a new route, which has not received the requests in flight.
     pub fn handle_status(&mut self, node: NodeIndex, status: &NodeStatus, now: Time) -> bool {
         let request_time = self.record_status(node, status, now);
+        if self.find_source() != Some(node) && self.has_better_upload_route(node, now) {
+            return false;
+        }
         let link = self.links[usize::from(node)];
         let can_serve = self.feed.is_none() || now >= link.feed_retry_at;
         if status.role == NodeRole::Leader && status.term >= self.term && can_serve {
@@ -387,7 +428,8 @@ impl Voters {
             let has_working_follower = self.find_live_source(now).is_some_and(|source| {
                 source != node && !self.is_faulty(source, request_time) && !self.is_renewal_overdue
             });
-            if status.term == self.term && now < link.probation_until && has_working_follower {
+            let prefers_follower = now < link.probation_until || self.uplink.has_slow_upload();
+            if status.term == self.term && prefers_follower && has_working_follower {
                 return false;
             }
             let is_new = self.leader != Some(node) || status.term > self.term;
@@ -440,8 +482,13 @@ impl Voters {
         now: Time,
     ) -> bool {
         let Some(feed) = &self.feed else { return false };
-        let Some(source) = self.find_live_source(now) else { return status.height > feed.height };
         let is_current = !self.links[usize::from(node)].is_lagging && status.height >= feed.height;
+        let Some(source) = self.find_live_source(now) else {
+            let is_rerouting =
+                feed.source.is_none() && self.links.iter().any(|link| now < link.upload_retry_at);
+            return status.height > feed.height
+                || (is_rerouting && is_current && status.leader.is_some());
+        };
         if !is_current || status.leader.is_none() {
             return false;
         }
@@ -485,8 +532,18 @@ impl Voters {
 
     /// Makes `node` the feed's source.
     fn follow_voter(&mut self, node: NodeIndex, now: Time) {
+        if self.find_source() != Some(node) {
+            self.record_late_upload(now);
+            // One block passes during a prompt change too.
+            if self.feed.as_ref().is_some_and(|feed| self.known_height > feed.height + 1) {
+                self.route_height = self.known_height;
+            }
+        }
         // A `Cancel` would wait behind the backlog, which would also slow the new source down.
-        let has_backlog = self.loader.has_backlog() || self.uplink.has_backlog();
+        // A late upload would also block the renewals that bypass the new source.
+        let has_backlog = self.loader.has_backlog()
+            || self.uplink.has_backlog()
+            || self.uplink.has_late_bulk_data(now);
         if let Some(source) = self.find_source().filter(|source| *source != node && has_backlog) {
             self.replace_link(source, now);
         }
