@@ -71,7 +71,11 @@ impl Engine {
             LedgerResponse::ReportedUnreachable(numbers) => {
                 numbers.into_iter().for_each(|number| self.unreachable.add_report(number));
             }
-            LedgerResponse::Received { id } => self.voters.handle_received(node, id, now),
+            LedgerResponse::Received { id } => {
+                if self.voters.handle_received(node, id, now) {
+                    self.checkpointer.commits.handle_arrival(id);
+                }
+            }
             LedgerResponse::GrantParts { id, parts } => {
                 self.voters.loader.handle_parts(id, parts, now);
                 self.voters.continue_transfers(now);

@@ -102,6 +102,32 @@ fn revokes_nothing_when_a_link_with_a_queue_slows_to_64_kbit_per_s() {
 }
 
 #[test]
+fn revokes_nothing_while_its_commits_wait_in_the_queue_of_the_leader() {
+    for byte_count in [8, 60_000] {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        fixture.holds_commits = true;
+        game.write_bytes(&mut fixture, byte_count);
+        let is_renewal = |signed: &SignedTransaction| match &signed.transaction.body {
+            Body::Commit(commit) => commit.checkpoints.is_empty(),
+            _ => false,
+        };
+        for _ in 0..70 {
+            match std::mem::take(&mut fixture.held_commits).into_iter().rfind(is_renewal) {
+                Some(renewal) => drop(fixture.include_transaction(&renewal)),
+                None => fixture.run_blocks(1),
+            }
+        }
+        assert_eq!(game.count_uncommitted(&fixture), 1);
+        fixture.holds_commits = false;
+        fixture.run_blocks(10);
+        let info = fixture.get_info(game.assignment);
+        let result = (info.revoke_height, info.end, game.count_uncommitted(&fixture));
+        assert_eq!(result, (None, None, 0), "{byte_count} bytes");
+    }
+}
+
+#[test]
 fn revokes_nothing_after_a_partition_that_the_lease_survives() {
     let mut fixture = Fixture::new();
     let mut game = Match::start(&mut fixture, "m");

@@ -137,6 +137,15 @@ impl Commits {
         }
     }
 
+    /// The leader has the whole commit, so any further wait is the ledger's overload. Each repetition
+    /// after `RESEND_BLOCKS` confirms that again.
+    pub fn handle_arrival(&mut self, id: RequestId) {
+        let arrived = self.transmissions.iter().filter(|sent| sent.request_id == id);
+        for checkpoint in arrived.flat_map(|sent| &sent.commit.checkpoints) {
+            self.upload.record_progress(checkpoint.number);
+        }
+    }
+
     fn iter(&self) -> impl Iterator<Item = &SentCommit> {
         self.transmissions.iter().map(|transmission| &transmission.commit)
     }

@@ -190,7 +190,8 @@ impl Uplink {
         Some(LedgerRequest::Commit { id, transaction: bytes, is_renewal })
     }
 
-    pub fn handle_received(&mut self, id: RequestId, now: Time) {
+    /// Returns whether that was the commit's last part.
+    pub fn handle_received(&mut self, id: RequestId, now: Time) -> bool {
         let byte_count = self.window.record_answer(id, now);
         if let Some(byte_count) = byte_count.filter(|&count| count >= MIN_WINDOW_BYTES / 2) {
             self.received_bytes += byte_count;
@@ -198,6 +199,7 @@ impl Uplink {
                 self.progress_time = Some(now);
             }
         }
+        byte_count.is_some() && !self.is_incomplete(id)
     }
 
     /// Drops the rest of a commit that has expired, or whose delegations have left.

@@ -268,11 +268,14 @@ impl Voters {
         }
     }
 
-    pub fn handle_received(&mut self, node: NodeIndex, id: RequestId, now: Time) {
-        if self.find_source() == Some(node) {
-            self.uplink.handle_received(id, now);
-            self.continue_transfers(now);
+    /// Returns whether the whole commit has now arrived.
+    pub fn handle_received(&mut self, node: NodeIndex, id: RequestId, now: Time) -> bool {
+        if self.find_source() != Some(node) {
+            return false;
         }
+        let is_complete = self.uplink.handle_received(id, now);
+        self.continue_transfers(now);
+        is_complete
     }
 
     pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest) {
