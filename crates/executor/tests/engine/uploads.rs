@@ -86,7 +86,8 @@ fn commits_through_a_follower_while_other_paths_drop_large_packets() {
 
 #[test]
 fn revokes_nothing_when_a_link_with_a_queue_slows_to_64_kbit_per_s() {
-    for (queue_ms, round_trip_ms) in [(1000, 0), (2000, 600), (500, 900), (1000, 900), (1000, 1100)]
+    for (queue_ms, round_trip_ms) in
+        [(1000, 0), (2000, 600), (500, 900), (500, 1100), (1000, 900), (1000, 1100)]
     {
         let mut fixture = Fixture::new();
         let mut game = Match::start(&mut fixture, "m");

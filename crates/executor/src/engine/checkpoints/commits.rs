@@ -222,7 +222,9 @@ impl Commits {
             for sent in &commit.checkpoints {
                 if is_progressing {
                     self.upload.record_progress(sent.number);
-                } else if delegations.find_incarnation(sent.incarnation).is_some() {
+                } else if !uplink.has_recent_part(now)
+                    && delegations.find_incarnation(sent.incarnation).is_some()
+                {
                     self.upload.record_stall(sent.number);
                 }
             }

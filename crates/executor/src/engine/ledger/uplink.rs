@@ -67,6 +67,8 @@ pub(in crate::engine) struct Uplink {
     balance_bytes: i64,
     /// The bytes of large transfers that the voter has received on this connection.
     received_bytes: usize,
+    /// When the last of those was confirmed.
+    received_time: Time,
     progress_time: Option<Time>,
 }
 
@@ -78,6 +80,7 @@ impl Uplink {
             cancelled: Vec::new(),
             balance_bytes: 0,
             received_bytes: 0,
+            received_time: Time::ZERO,
             progress_time: None,
         }
     }
@@ -195,6 +198,7 @@ impl Uplink {
         let byte_count = self.window.record_answer(id, now);
         if let Some(byte_count) = byte_count.filter(|&count| count >= MIN_WINDOW_BYTES / 2) {
             self.received_bytes += byte_count;
+            self.received_time = now;
             if self.received_bytes >= MIN_PROGRESS_BYTES || byte_count > MAX_PACKET_BYTES {
                 self.progress_time = Some(now);
             }
@@ -219,6 +223,11 @@ impl Uplink {
     pub fn is_progressing(&self, id: RequestId, now: Time) -> bool {
         let timeout = PROGRESS_TIMEOUT + self.window.get_round_trip();
         self.is_incomplete(id) && self.progress_time.is_some_and(|time| now < time + timeout)
+    }
+
+    /// Whether a part was confirmed within the last round trip, so that the next cannot be late yet.
+    pub fn has_recent_part(&self, now: Time) -> bool {
+        now < self.received_time + self.window.get_round_trip()
     }
 
     /// Whether the commit waits for the unanswered transfer of another one.
