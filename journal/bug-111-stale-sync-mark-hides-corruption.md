@@ -6,7 +6,7 @@
 - **Fix.** The mark is synced after each sync of the log, before the acknowledgement. A log that ends before the end of the marked record keeps its valid prefix, and counts as lost until the node has recovered.
 - **Rejected.** Comparing the log with `published-digest`. A voter publishes what three others have synced, so two intact voters could count as lost after a power loss, and one empty disk would then stop the chain.
 - **Cost.** A second sync per write. The acknowledgement waits for it at most 50 ms, because two full syncs of 500 ms would break P4.
-- **Remains.** On a disk whose syncs take longer than 50 ms, a power loss within one sync of an acknowledgement leaves that write unmarked. Corruption of that write then passes for a torn one, and the voter counts as one of the two old disks.
+- **Remains.** On a disk whose syncs take longer than 50 ms, a power loss within one sync of an acknowledgement leaves that write unmarked. Corruption of that write then passes for a torn one, and the voter counts as one of the two old disks. The case `consensus/slow-mark-sync-hides-corruption` shows it: with three such voters and two that lag, a committed write is lost.
 - **Tests.** `log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered`, and the case `consensus/stale-sync-mark-hides-corruption`.
 
 ## A partly copied log counted as intact

@@ -14,4 +14,4 @@ pending additions with the executor's own state machine, which copies the record
 
 **Open.** The kept state has a pending join that the name's outcome later refunds. Leaving it out once the outcome exists was tried, and undone: the kept state then
 changes after its delegation's end, so two writers of one rollback get different states, which the simulator refuses (seed 13). A rollback is usually reported before the
-outcome, when nobody knows whether a successor will apply the join.
+outcome, when nobody knows whether a successor will apply the join. The case `economy/rollback-state-has-refunded-join` shows it.

@@ -7,3 +7,4 @@
   A transaction whose size times its subscribers reaches 1 MiB runs from the backlog, so other clients and renewals run between any two of them.
 - **Cost:** 2 bytes per key of a searched list above 64 keys.
 - **Tests:** `work_limits` in `executor`, and the cases `guards/filtered-update-stalls-executor` and `guards/anonymous-opens-starve-executor`.
+- **Open:** the `max_bytes` check of a growing put compares every key with every rule of the token, and a turn does not count that work. With 64 prefixes, 800 long keys and rates above the defaults, one player paused another match for over 2 s. The case `guards/resizing-puts-stall-executor` shows it.

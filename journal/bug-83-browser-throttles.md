@@ -6,3 +6,4 @@
 - **Fix.** After two failures, an attempt is an HTTP request to the same URL, and a WebSocket follows any response. Longer backoffs would have delayed the reconnect themselves.
 - **Cost.** One more request per reconnect after an outage. A page that forbids the request keeps the former behavior, as does one behind a proxy that answers for a dead server.
 - **Tests.** `clients/typescript/test/sockets.test.js`; the cases `reports/browser-reconnects-late-after-outage` and `reports/dead-voter-delays-failover-in-chromium`.
+- **Open.** A page that passes `createSocket` is still throttled. The case `reports/custom-socket-reconnects-late-after-outage` shows it.

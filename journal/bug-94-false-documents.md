@@ -14,3 +14,11 @@
 | Failures and the budget | A failure that changed the state first is in its block. |
 | Creating value | A token needs a rule for it. |
 | C# | It never had `update`, `listLeases` or attaching by number. |
+
+**Open.**
+
+| Against the documents | Case |
+|---|---|
+| `stale_delegation` from `revoke` and `extend` names no successor. | `studio/stale-delegation-names-no-successor` |
+| `put KEY` without a value exits with 1, not 2. | `studio/put-without-value-has-wrong-exit-status` |
+| HTTP omits the program fields of a delegation without one, instead of giving `null`. | `studio/http-omits-program-fields` |
