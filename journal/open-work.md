@@ -1,20 +1,32 @@
 # Open work
 
-What is known to be wrong, weak or untested. Delete an item with its fix.
+What is known to be wrong, weak or untested. Delete an item with its fix. The README has the [known issues](../README.md#known-issues).
 
 ## Defects and limits
 
-- P6 does not hold if one executor's messages are delayed at random: its ping can be answered and its later renewals late. With only two executors, a symmetric cut between them is a race.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
-- The check of a token's `readable` misses keys that another client adds, or that a transaction later creates under a partly private prefix ([private records](private-records.md#keys-that-join-later)).
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
-- A kept state shows each pending addition as accepted, although the successor may decline it. It lacks a deposit whose target was released, or is absent under an owned prefix.
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
-- Congestion with packet loss removes standbys, and pauses matches for over 20 s. Automatic revokes then [revert some](separate-machines.md#host-faults-and-congestion-with-standbys), although their executors are healthy.
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
-- At the full rate, a ledger node's 40 retained states take 6 GB. The page faults of that growth reach into the window of `trace-struct`.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
+
+## Leads
+
+Read or seen once, without a case.
+
+- A voter that has never received an entry counts as a lost disk, so two lost disks in a chain's first seconds can keep it down. The simulator fails such seeds.
+- If one disk stalls while the leader and another voter restart, an election took 9.8 s. At 70 kbit/s with an election every 8 s, matches of 30 kB neither committed nor ended in 55 s.
+- A snapshot's transfer and a checkpoint's upload start again on a new connection. `backup` failed on a link that dropped bursts of packets, probably at the timeout per chunk.
+- A fence waits for a checkpoint of its delegation that is already uploading.
+- Uncharged payments and the cleanup have quotas that do not shrink with `max_state_bytes`.
+- A revert storm can end broad watches with `gap`. A watch block above 512 MiB may be undeliverable. Blocks took 0.98 s when 8,000 matches with temporary records ended.
+- After a mass revert, an abandoned match's old private checkpoint may be public for some blocks although its owner has delegated the records again.
+- Reports to a standby need no token. A standby attaches after 20 s without its programs. Anonymous partial frames delay large requests. A client with a new address per connection can fill its IPv6 /64's share.
+- A connection does not try a name's second address if the first accepts TCP and fails TLS. Two hanging lookups in Node can delay a third.
+- A withdrawal of the only administrator key that is recorded while the ledger is down blocks `restore`.
+- The wait of a timed-out `delegate` for its refund ends at one failed request, and a C timeout or C# cancellation skips it. The payout example probably exits on `quota_exceeded`.
+- A fenced holder once got `invalid` instead of `displaced`, and a repeated join `outcome_unknown` beside a finish.
 
 ## Targets that are missed
 

@@ -1,4 +1,4 @@
-# A version 4 block with an empty periodic checkpoint would not replay
+# Bug 158: a version 4 block with an empty periodic checkpoint would not replay
 
 - **Found by** a review of the fixes, by reading. It was never released.
 - **Cause.** Version 5 marked its checkpoints' bases with the byte 1. In version 4 that byte starts a sole writer's checkpoint without a transaction. The ledger refuses that checkpoint, but its commit can be in a block, which then decoded differently.

@@ -1,4 +1,4 @@
-# `add_keys` ignored the capacity that a failover grants
+# Bug 159: `add_keys` ignored the capacity that a failover grants
 
 - **Found by** a review of the fixes, by reading.
 - **Symptom.** After a failover onto an executor that was more than half full, every join on it got `overloaded`, although its matches could grow.
