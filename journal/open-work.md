@@ -26,7 +26,7 @@ Read or seen once, without a case.
 - A connection does not try a name's second address if the first accepts TCP and fails TLS. Two hanging lookups in Node can delay a third.
 - A withdrawal of the only administrator key that is recorded while the ledger is down blocks `restore`.
 - The wait of a timed-out `delegate` for its refund ends at one failed request, and a C timeout or C# cancellation skips it. The payout example probably exits on `quota_exceeded`.
-- A fenced holder once got `invalid` instead of `displaced`, and a repeated join `outcome_unknown` beside a finish.
+- Fenced holders get `invalid` instead of `displaced` (4 in seed 336 of the independent check), and a repeated join gets `outcome_unknown` beside a finish.
 
 ## Targets that are missed
 
@@ -48,6 +48,10 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 
 | Check | Strict form |
 |---|---|
+| The simulator's check of automatic revokes | It accepts a revoke that lands up to 25 blocks after the writers returned. Also compare with the revoke's block, unless the executor had a fault. |
+| `UpdatesDropped` in `bench` | It is ignored after any end. Ignore it only directly after that writer's `Ended`, in a scenario with faults. |
+| Isolated losses of commits | Test that two of them, with a long wait for credit between, end nothing. |
+| Revokes and closes in `random_history.rs` | Assert the expected error for each status. |
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
 | The simulator's P4 | It missed both [late revokes](independent-check.md#postponed-revokes) on a slow link to the ledger. Time the hand-back from the cut of the clients also then. |
 | The independent `P2 single writer` | Expect the refusal of a direct write during a reservation. |

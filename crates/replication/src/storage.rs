@@ -123,7 +123,12 @@ impl Storage {
 
     /// Whether data is known to be missing. Removing the quarantine by hand does not change that.
     pub fn has_lost_data(&self) -> bool {
-        self.quarantine.is_recovery_pending() || self.is_lost
+        let is_log_discarded =
+            lock(&self.reader.0).is_empty() && self.quarantine.is_recovery_pending();
+        self.quarantine.is_active()
+            || self.quarantine.has_permanent_loss()
+            || self.is_lost
+            || is_log_discarded
     }
 
     /// Yields the entries after the restart point, committed or not.

@@ -64,7 +64,10 @@ await runCase(async (isControl) => {
       log(node.name, fs.readFileSync(node.log, "utf8").trim().split("\n").at(-1)),
     );
     // On a busy machine, a voter can report its failed sync only now.
+    const restarted = new Set(exited);
     cluster.handleExit = (node) => {
+      if (restarted.has(node)) return;
+      restarted.add(node);
       log(`${node.name} exited late`);
       cluster.startNode(node);
     };
@@ -74,6 +77,7 @@ await runCase(async (isControl) => {
   log("the write was confirmed");
   await sleep(2000);
 
+  cluster.handleExit = undefined;
   await Promise.all(cluster.voters.map((node) => cluster.stopNode(node, "SIGTERM")));
   for (const node of cluster.voters) {
     runShell(`umount ${node.data_dir}`);

@@ -9,7 +9,7 @@
  * | `temporary/unit/N` | Not a balance |
  */
 import { Transaction } from "@leasehold/client";
-import { endName, RECOVERY_TERMS, startName, trackFinalKeys } from "./names.js";
+import { endName, isSubscribed, RECOVERY_TERMS, startName, trackFinalKeys } from "./names.js";
 import { createRandom, fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { INITIAL_BALANCE, KEY_PREFIX } from "./table.js";
 
@@ -85,7 +85,8 @@ async function runEscrow(context, escrow) {
   };
   const runMatch = async () => {
     const handle = await startName(client, name, {
-      ...{ keys: [boardKey], autoResume: true, subscribe: true, ...random.pick(RECOVERY_TERMS) },
+      ...{ keys: [boardKey], autoResume: true, ...random.pick(RECOVERY_TERMS) },
+      subscribe: isSubscribed(name),
       durationMs: ending === "time_out" ? 4800 : 600000,
       temporary: [`${prefix}temporary/`],
       remainders: [{ prefix: `${prefix}temporary/pot/`, target: treasuryKey }],

@@ -11,7 +11,7 @@
  * | `arena/M/item/P`, `arena/M/tip/P` | P's item while it is in play; what P paid when it left |
  */
 import { Transaction } from "@leasehold/client";
-import { endName, RECOVERY_TERMS, startName, trackFinalKeys } from "./names.js";
+import { endName, isSubscribed, RECOVERY_TERMS, startName, trackFinalKeys } from "./names.js";
 import { createRandom, fetchJson, ignoreRefusal, sleep, waitUntil } from "./support.js";
 import { INITIAL_BALANCE, KEY_PREFIX } from "./table.js";
 
@@ -46,7 +46,8 @@ class MarketMatch {
     const { context, name, match, winner, fees, poolKey } = this;
     context.recordEvent("market_match", { market: this.market.id, name, match, winner, fees });
     const handle = await startName(context.client, name, {
-      ...{ keys: [poolKey], prefixes: [this.#getArenaKey("")], autoResume: true, subscribe: true },
+      ...{ keys: [poolKey], prefixes: [this.#getArenaKey("")], autoResume: true },
+      subscribe: isSubscribed(name),
       ...this.random.pick(RECOVERY_TERMS),
       durationMs: this.ending === "time_out" ? 6000 : 600000,
       fees: fees.map(({ player, amount }) => ({

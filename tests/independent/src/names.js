@@ -34,6 +34,10 @@ export async function recordRevoke({ recordEvent }, name, handle, revoke) {
   );
 }
 
+/** True for about half of the names, so that both kinds of handle meet faults. It draws no random number. */
+export const isSubscribed = (name) =>
+  [...name].reduce((sum, character) => sum + character.codePointAt(0), 0) % 2 === 0;
+
 /**
  * Returns a function that records the last keys of the subscribed `handle`, once its name has ended.
  * They decide a join whose outcome is unknown, and are null if the handle reported missed updates.
@@ -48,7 +52,10 @@ export function trackFinalKeys({ recordEvent }, name, handle) {
     await waitUntil(`the close of ${name}`, 180000, () =>
       Promise.race([handle.closed, sleep(1000)]),
     );
-    recordEvent("final_keys", { name, keys: isCurrent ? [...handle.state.keys] : null });
+    recordEvent("final_keys", {
+      name,
+      keys: isCurrent && isSubscribed(name) ? [...handle.state.keys] : null,
+    });
   };
 }
 

@@ -3,7 +3,7 @@
 //! The directory's existence is also the durable form of `StoredState::is_corrupt`.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use crate::files::{PathContext, close_in_background, sync_directory};
@@ -11,7 +11,7 @@ use crate::files::{PathContext, close_in_background, sync_directory};
 const QUARANTINE_NAME: &str = "quarantine";
 /// The file that caused the last quarantine. It stays after the recovery, for diagnosis.
 const CORRUPT_FILE_NAME: &str = "damaged";
-/// An empty file that exists from a quarantine until the recovery.
+/// Exists from a quarantine until the recovery. It is empty if the quarantine has what was lost.
 const MARKER_NAME: &str = "recovery-pending";
 
 pub(super) struct Quarantine {
@@ -36,12 +36,23 @@ impl Quarantine {
         self.is_active || self.data_directory.join(MARKER_NAME).exists()
     }
 
+    /// Whether data is lost that moving the quarantine's files back cannot have restored.
+    pub fn has_permanent_loss(&self) -> bool {
+        fs::metadata(self.data_directory.join(MARKER_NAME)).is_ok_and(|marker| marker.len() > 0)
+    }
+
     /// Records a loss of data that leaves no file to keep.
     pub fn activate(&mut self) -> io::Result<()> {
+        self.append_to_marker(b"the log lacks entries that no file here has\n")
+    }
+
+    fn append_to_marker(&mut self, text: &[u8]) -> io::Result<()> {
         self.is_active = true;
         fs::create_dir_all(&self.path).with_path(&self.path)?;
         let marker_path = self.data_directory.join(MARKER_NAME);
-        File::create(&marker_path).with_path(&marker_path)?;
+        (File::options().create(true).append(true).open(&marker_path))
+            .and_then(|mut marker| marker.write_all(text).and_then(|()| marker.sync_data()))
+            .with_path(&marker_path)?;
         sync_directory(&self.data_directory)
     }
 
@@ -53,7 +64,7 @@ impl Quarantine {
             "a file is corrupt or missing; the node recovers from its peers"
         );
         let was_active = self.is_active;
-        self.activate()?;
+        self.append_to_marker(b"")?;
         for path in paths.iter().rev() {
             let target = self.path.join(path.file_name().expect("the path is that of a file"));
             let result = if !was_active && corrupt_path == Some(path) {
