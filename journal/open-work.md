@@ -17,6 +17,8 @@ Read or seen once, without a case.
 
 - A voter that has never received an entry counts as a lost disk, so two lost disks in a chain's first seconds can keep it down. The simulator fails such seeds.
 - If one disk stalls while the leader and another voter restart, an election took 9.8 s. At 70 kbit/s with an election every 8 s, matches of 30 kB neither committed nor ended in 55 s.
+- `history/auto-revoke-under-lossy-congestion --standby --seconds 30` failed 4 of 14 runs on a busy machine. Seed 336 of the independent check reverts one match in a congested cut.
+- With syncs of 2.5 s and a round trip of 0.3 s, an executor kept its lease and committed nothing for 50 s. A follower's relay limit ignores classes, so a principal's writes could get its revoke refused.
 - A snapshot's transfer and a checkpoint's upload start again on a new connection. `backup` failed on a link that dropped bursts of packets, probably at the timeout per chunk.
 - A fence waits for a checkpoint of its delegation that is already uploading.
 - Uncharged payments and the cleanup have quotas that do not shrink with `max_state_bytes`.
@@ -50,6 +52,7 @@ The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the 
 |---|---|
 | The simulator's check of automatic revokes | It accepts a revoke that lands up to 25 blocks after the writers returned. Also compare with the revoke's block, unless the executor had a fault. |
 | `UpdatesDropped` in `bench` | It is ignored after any end. Ignore it only directly after that writer's `Ended`, in a scenario with faults. |
+| `keeps_applying_across_an_election` | A follower now forwards its commits. Assert that they move to the new leader. |
 | Isolated losses of commits | Test that two of them, with a long wait for credit between, end nothing. |
 | Revokes and closes in `random_history.rs` | Assert the expected error for each status. |
 | `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |

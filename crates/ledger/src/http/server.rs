@@ -217,10 +217,10 @@ pub(super) fn to_page_consistency(
     min_height: Option<u64>,
 ) -> Result<Consistency, Error> {
     match (height.map(Height), min_height.map(Height)) {
-        (Some(_), Some(_)) => {
-            Err(Error::Invalid("pass only one of `height` and `min_height`".to_owned()))
+        (Some(height), Some(min_height)) if height < min_height => {
+            Err(Error::Gap { oldest: min_height.0 })
         }
-        (Some(height), None) => Ok(Consistency::AtHeight(height)),
+        (Some(height), _) => Ok(Consistency::AtHeight(height)),
         (None, min_height) => Ok(to_consistency(min_height)),
     }
 }
