@@ -54,7 +54,7 @@ public class HandleOptions
     /// <summary>Resumes the delegation when it reverts. Needs the owner's key.</summary>
     public bool? AutoResume { get; set; }
 
-    /// <summary>Lets an owner revoke the delegation when its executor has failed. On by default.</summary>
+    /// <summary>Revokes the delegation if its executor is unreachable. On by default. False also applies to the tokens that the handle issues.</summary>
     public bool? AutoRevoke { get; set; }
 
     /// <summary>Submits rolled-back transactions again on the successor. Implies <see cref="AutoResume"/>.</summary>

@@ -22,7 +22,10 @@ export interface HandleOptions {
   subscribe?: boolean;
   /** Resumes the delegation when it reverts. Needs the owner's key. */
   autoResume?: boolean;
-  /** Revokes the delegation if its executor renews but is silent. On by default for an owner. */
+  /**
+   * Revokes the delegation if its executor renews but is silent. On by default. `false` also
+   * applies to the holders of the tokens that the handle issues.
+   */
   autoRevoke?: boolean;
   /** Submits rolled-back transactions again on the successor. Implies `autoResume`. */
   replay?: boolean;

@@ -70,3 +70,21 @@ fn names_the_mismatch_in_a_handshake() {
     assert!(get_message(&hello.encode(), ChainId([2; 8])).contains("chain 0101010101010101"));
     assert!(get_message(b"GET / HTTP/1.1", CHAIN_ID).contains("not a Leasehold handshake"));
 }
+
+#[test]
+fn accepts_a_token_of_an_earlier_version_without_the_right_to_report() {
+    let key = SigningKey::from_seed([7; 32]);
+    let (signer, origin) = (key.get_public_key(), DelegationNumber(4));
+    let scope = Scope { may_report: false, ..TokenOptions::for_calls().to_scope().unwrap() };
+    let accesses =
+        [(Access::Writer { origin, slot: 2, scope }, 1), (Access::Observer { origin }, 0)];
+    for (access, added_bytes) in accesses {
+        let token = Token { chain_id: CHAIN_ID, signer, valid_until_height: Height(9), access };
+        for version in [2u8, 3] {
+            let mut encoding = wire::encode_value(&(version, &token));
+            encoding.truncate(encoding.len() - added_bytes);
+            encoding.extend(key.sign_digest(&SignaturePurpose::Token.compute_digest(&encoding)));
+            assert_eq!(Token::verify(&encoding, CHAIN_ID).as_ref(), Ok(&token));
+        }
+    }
+}

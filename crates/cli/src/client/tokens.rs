@@ -23,6 +23,9 @@ pub struct TokenArguments {
     /// The time after which the token expires.
     #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
     validity: Duration,
+    /// The holder cannot start an automatic revoke of an unreachable executor's delegation.
+    #[arg(long)]
+    no_auto_revoke: bool,
     #[command(flatten)]
     scope: ScopeArguments,
 }
@@ -115,10 +118,12 @@ impl ScopeArguments {
 }
 
 pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) -> Result {
-    let TokenArguments { number, slot, validity, scope, .. } = arguments;
+    let TokenArguments { number, slot, validity, no_auto_revoke, scope, .. } = arguments;
     let writer = slot.map(|slot| Ok::<_, Failure>((slot, scope.into_options(validity)?)));
     let writer = writer.transpose()?;
-    let handle = context.client.attach_by_number(number).read_only().auto_revoke(false).await?;
+    // `read_only` comes last, so that this handle itself reports nothing.
+    let builder = context.client.attach_by_number(number).auto_revoke(!no_auto_revoke);
+    let handle = builder.read_only().await?;
     let token = match writer {
         Some((slot, options)) => handle.issue_token(slot, &options)?,
         None => handle.issue_observer_token(validity)?,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::Result;
-use leasehold_client::protocol::{AbandonCause, OperationKind, Outcome};
+use leasehold_client::protocol::{AbandonCause, OperationKind, Outcome, Token, parse_token};
 use leasehold_client::{Client, Error, Event, TokenOptions, Transaction, TransactionBuffer};
 use leasehold_cluster::NodeId;
 
@@ -77,6 +77,23 @@ async fn reports_no_refusal_when_the_fee_is_paid_but_the_executor_is_silent() ->
     );
     drop(partition);
     assert_eq!(delegate(&fixture.client).await?.get_snapshot().get_integer("pool"), Some(1));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn issues_tokens_that_may_report_unless_auto_revoke_is_off() -> Result<()> {
+    let fixture = Fixture::start(|_| {})?;
+    let delegate = || fixture.client.delegate("match").keys(["pool"]);
+    let builders = [
+        (delegate(), true),
+        (delegate().read_only(), true),
+        (delegate().auto_revoke(false), false),
+    ];
+    for (builder, may_report) in builders {
+        let text = builder.await?.issue_token(1, &TokenOptions::for_calls())?;
+        let token = Token::decode_unverified(&parse_token(text.as_bytes())?)?;
+        assert_eq!(token.access.get_scope().map(|scope| scope.may_report), Some(may_report));
+    }
     Ok(())
 }
 

@@ -24,6 +24,7 @@ pub struct HandleBuilder<T> {
     client: Client,
     subject: T,
     options: HandleOptions,
+    allows_player_reports: bool,
     stream: Option<(Arc<Driver>, StreamId, u64)>,
 }
 
@@ -103,7 +104,13 @@ impl Client {
 
     fn create_builder<T>(&self, subject: T) -> HandleBuilder<T> {
         let options = HandleOptions { request: self.request, ..HandleOptions::default() };
-        HandleBuilder { client: self.clone(), subject, options, stream: None }
+        HandleBuilder {
+            client: self.clone(),
+            subject,
+            options,
+            allows_player_reports: true,
+            stream: None,
+        }
     }
 }
 
@@ -151,10 +158,11 @@ impl<T> HandleBuilder<T> {
     }
 
     /// Asks for the records back if the executor renews its lease but serves no connection of this
-    /// client for 3 s. It returns them only if no other writer reaches it. Enabled by default for
-    /// the owner.
+    /// client for 3 s. It returns them only if no other writer reaches it. Enabled by default.
+    /// `false` also disables it for the holders of the tokens that this handle issues.
     pub fn auto_revoke(mut self, is_enabled: bool) -> Self {
         self.options.revokes_automatically = is_enabled;
+        self.allows_player_reports = is_enabled;
         self
     }
 
@@ -201,7 +209,8 @@ impl<T> HandleBuilder<T> {
             }
             stream => stream.map(|(_, id, tag)| (id, tag)),
         };
-        Delegation::open(self.client, target, credential, self.options, stream).await
+        let Self { client, options, allows_player_reports, .. } = self;
+        Delegation::open(client, target, credential, options, allows_player_reports, stream).await
     }
 }
 

@@ -43,6 +43,8 @@ struct Registration {
     id: HandleId,
     /// Set once the handle has opened, and then counted in the driver's `ReadableChecks`.
     origin: Option<DelegationNumber>,
+    /// The `may_report` of the tokens that the handle issues.
+    allows_player_reports: bool,
 }
 
 impl Drop for Registration {
@@ -88,11 +90,12 @@ impl Delegation {
         target: Target,
         credential: Credential,
         options: HandleOptions,
+        allows_player_reports: bool,
         stream: Option<(StreamId, u64)>,
     ) -> Result<Self> {
         let (id, opened) = client.driver.open_handle(target, credential, options, stream);
         let driver = client.driver.clone();
-        let mut registration = Registration { client, id, origin: None };
+        let mut registration = Registration { client, id, origin: None, allows_player_reports };
         let snapshot = receive_result(opened).await?;
         let started = driver.update_core(|core, _| core.get_started(id));
         let origin = started.expect("an opened handle has started").assignment.origin;
@@ -274,7 +277,8 @@ impl Delegation {
         if self.get_driver().update_core(|core, _| core.is_replay_enabled(self.get_id())) {
             return Err(Error::invalid("a handle with replay must be the only writer"));
         }
-        let scope = options.to_scope()?;
+        let mut scope = options.to_scope()?;
+        scope.may_report = self.registration.allows_player_reports;
         self.use_readable_check(|check, keys| check.add_token(slot, options, keys))?;
         let origin = self.get_placement().assignment.origin;
         self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)

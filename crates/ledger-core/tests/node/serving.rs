@@ -365,11 +365,14 @@ fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
         max_bytes: 1,
         transactions_per_s: 1,
         bytes_per_s: 1,
+        may_report: true,
     };
     let writer = |origin| Access::Writer { origin, slot: 1, scope: scope.clone() };
+    let scope = Scope { may_report: false, ..scope.clone() };
     for (signer, access, valid_until_height, is_passed) in [
         (ALICE, writer(origin), Height::MAX, true),
         (ALICE, writer(origin), Height(1), false),
+        (ALICE, Access::Writer { origin, slot: 1, scope }, Height::MAX, false),
         (ALICE, writer(DelegationNumber(2)), Height::MAX, false),
         (ALICE, Access::Observer { origin }, Height::MAX, false),
         (ALICE, Access::Owner { lease }, Height::MAX, false),

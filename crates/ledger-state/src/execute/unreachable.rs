@@ -1,8 +1,8 @@
 //! A client's report of an unreachable executor, and the executor's revoke that may follow it.
 
 use leasehold_protocol::{
-    Access, Assignment, BlockVersion, DelegationNumber, Effect, Error, LeaseEvent, LeaseId,
-    PrincipalId, Token, UnreachableReport, UnreachableRevoke,
+    Assignment, BlockVersion, DelegationNumber, Effect, Error, LeaseEvent, LeaseId, PrincipalId,
+    Token, UnreachableReport, UnreachableRevoke,
 };
 
 use super::PendingBlock;
@@ -10,10 +10,10 @@ use crate::{State, Viewer};
 
 impl State {
     /// Returns the lease of the delegation, if that is active and unrevoked, and `token` is a valid
-    /// one of its writers. The caller has verified the signature.
+    /// one of its writers that `may_report`. The caller has verified the signature.
     pub fn find_reported_lease(&self, number: DelegationNumber, token: &Token) -> Option<LeaseId> {
         let row = self.find_delegation(number)?;
-        let is_writer = matches!(token.access, Access::Writer { .. })
+        let is_writer = token.access.get_scope().is_some_and(|scope| scope.may_report)
             && matches!(self.find_viewer(Some(token)),
                 Viewer::Holder { origin, .. } if origin == row.assignment.origin);
         (is_writer && row.is_active() && row.revoke_height.is_none())

@@ -33,6 +33,8 @@ pub struct Scope {
     pub transactions_per_s: u32,
     /// Counts the encoded operations.
     pub bytes_per_s: u32,
+    /// Allows the report of an unreachable executor, which can start an automatic revoke.
+    pub may_report: bool,
 }
 
 impl Scope {

@@ -88,6 +88,7 @@ impl TokenOptions {
             max_bytes,
             transactions_per_s,
             bytes_per_s,
+            may_report: true,
         };
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
