@@ -9,6 +9,7 @@ use rand::{RngCore, SeedableRng};
 
 use crate::client::*;
 use crate::fixture::*;
+use crate::uploads::Match;
 
 fn get_expiry_height(fixture: &Fixture) -> Height {
     fixture.state.iterate_leases().next().unwrap().info.expiry_height
@@ -164,4 +165,29 @@ fn renews_with_its_last_height_when_a_backlog_stops_the_feed() {
     fixture.drops_responses = true;
     fixture.run_blocks(4);
     assert_eq!(get_expiry_height(&fixture), height + Parameters::default().lease_ttl_blocks);
+}
+
+#[test]
+fn keeps_its_links_and_its_route_at_a_long_round_trip_with_slow_blocks() {
+    for (round_trip_ms, block_ms) in [(1400, 1400), (1700, 1100), (1300, 1800), (300, 2500)] {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        fixture.link.delay = Duration::from_millis(round_trip_ms);
+        for step in 0..60 {
+            let context = format!("round trip {round_trip_ms} ms, block {step} of {block_ms} ms");
+            if step >= 20 {
+                fixture.advance_time(Duration::from_millis(block_ms) - BLOCK_TIME);
+            }
+            if step == 19 {
+                fixture.connect_attempts.clear();
+            }
+            if !fixture.engine.get_status(fixture.now).lease_margin.is_zero() {
+                game.write_bytes(&mut fixture, 8);
+            }
+            fixture.run_blocks(1);
+            assert!(step < 19 || fixture.connect_attempts.is_empty(), "{context}");
+            assert!(game.count_uncommitted(&fixture) < 15, "{context}");
+        }
+        assert_eq!(fixture.get_info(game.assignment).end, None);
+    }
 }

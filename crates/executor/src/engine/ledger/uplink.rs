@@ -125,6 +125,10 @@ impl Uplink {
         self.is_slow() && self.queue.iter().any(|commit| commit.is_started)
     }
 
+    pub fn get_round_trip(&self) -> Duration {
+        self.window.get_round_trip()
+    }
+
     pub fn count_round_trip_blocks(&self) -> u64 {
         self.window.get_round_trip().div_duration_f64(BLOCK_TIME).round() as u64
     }

@@ -22,7 +22,9 @@ use super::uplink::{Uplink, UploadClass, UploadPriority};
 use crate::engine::LedgerAction;
 
 const PROBE_PERIOD: Duration = Duration::from_millis(200);
+/// Applies at the normal block rate. Slower blocks lengthen the feed's timeout by their excess.
 const FEED_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(2);
+const MAX_FEED_TIMEOUT: Duration = Duration::from_secs(6);
 /// Replaces `PROBE_PERIOD` while the feed delivers blocks, because probes load a slow link.
 const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
 /// A voter lags if it is more than this far behind a height that another had reported earlier.
@@ -33,7 +35,8 @@ const PROBATION_TIME: Duration = Duration::from_secs(10);
 const MAX_REROUTE_TIME: Duration = Duration::from_secs(2);
 /// Lets another voter supply the blocks that this one no longer has.
 const FEED_RETRY_DELAY: Duration = Duration::from_millis(300);
-/// A silent link is replaced, because TCP's own retransmissions back off beyond a lease.
+/// A silent link is replaced, because TCP's own retransmissions back off beyond a lease. An
+/// established one also gets the last round trip.
 const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Any message on a very slow link looks like silence, so the timeout of an established link doubles
 /// up to this many times until it delivers something.
@@ -88,6 +91,18 @@ struct LeaseFeed {
     progress_time: Time,
     /// The request that asks whether the lease is live, after a voter refused the feed.
     query_id: Option<RequestId>,
+    /// The last block's arrival, and the times between the last arrivals.
+    block_time: Time,
+    block_gaps: [Duration; 3],
+}
+
+impl LeaseFeed {
+    /// Returns when the source counts as silent. The median ignores one outage or one delayed block.
+    fn get_deadline(&self) -> Time {
+        let mut gaps = self.block_gaps;
+        gaps.sort_unstable();
+        self.progress_time + (gaps[1] + BLOCK_TIME).clamp(FEED_TIMEOUT, MAX_FEED_TIMEOUT)
+    }
 }
 
 pub(in crate::engine) struct Voters {
@@ -250,7 +265,7 @@ impl Voters {
 
     /// Returns the feed's source, if that has recently delivered a block or was just chosen.
     fn find_live_source(&self, now: Time) -> Option<NodeIndex> {
-        let feed = self.feed.as_ref().filter(|feed| now < feed.progress_time + FEED_TIMEOUT)?;
+        let feed = self.feed.as_ref().filter(|feed| now < feed.get_deadline())?;
         Some(feed.source?.0)
     }
 
@@ -296,8 +311,7 @@ impl Voters {
     }
 
     fn get_probe_deadline(&self) -> Time {
-        let Some(&LeaseFeed { source: Some((source, _)), progress_time, .. }) = self.feed.as_ref()
-        else {
+        let Some(feed @ &LeaseFeed { source: Some((source, _)), .. }) = self.feed.as_ref() else {
             return self.probe_at;
         };
         let is_steady = self.has_leader()
@@ -308,7 +322,7 @@ impl Voters {
             Some(_) if is_steady => Time::MAX,
             Some(_) => self.probe_at + (LIVE_PROBE_PERIOD - PROBE_PERIOD),
         };
-        self.probe_at.max(live_at.min(progress_time + FEED_TIMEOUT))
+        self.probe_at.max(live_at.min(feed.get_deadline()))
     }
 
     pub fn run_timers(&mut self, now: Time) {
@@ -350,11 +364,13 @@ impl Voters {
     }
 
     fn get_timeout(&self, link: &Link) -> Duration {
+        // A link's own `round_trip` is a minimum, which misses a path that has become longer.
+        let last_round_trip = self.uplink.get_round_trip();
         match (link.nonce, self.min_round_trip) {
-            (Some(_), _) => LINK_TIMEOUT * (1 << link.timeout_count),
+            (Some(_), _) => LINK_TIMEOUT * (1 << link.timeout_count) + last_round_trip,
             (None, None) => LINK_TIMEOUT * (1 << link.connect_timeout_count),
-            (None, Some(round_trip)) => (round_trip * CONNECT_ROUND_TRIPS)
-                .clamp(LINK_TIMEOUT, LINK_TIMEOUT * (1 << MAX_CONNECT_DOUBLINGS)),
+            (None, Some(round_trip)) => (round_trip.max(last_round_trip) * CONNECT_ROUND_TRIPS)
+                .clamp(LINK_TIMEOUT, LINK_TIMEOUT * (1 << MAX_CONNECT_DOUBLINGS) + round_trip),
         }
     }
 
@@ -519,8 +535,15 @@ impl Voters {
     }
 
     pub fn start_feed(&mut self, lease: LeaseId, height: Height, now: Time) {
-        let feed = LeaseFeed { lease, height, source: None, progress_time: now, query_id: None };
-        self.feed = Some(feed);
+        self.feed = Some(LeaseFeed {
+            lease,
+            height,
+            source: None,
+            progress_time: now,
+            query_id: None,
+            block_gaps: [BLOCK_TIME; 3],
+            block_time: now,
+        });
         if let Some(leader) = self.leader {
             self.follow_voter(leader, now);
         }
@@ -588,6 +611,7 @@ impl Voters {
             return false;
         }
         (feed.height, feed.progress_time) = (height, now);
+        feed.block_gaps[height.0 as usize % 3] = now - std::mem::replace(&mut feed.block_time, now);
         // A link that has answered since would otherwise keep the timeout of a past outage.
         let answered = self.links.iter_mut().filter(|it| it.nonce.is_some());
         answered.filter(|it| it.pending_since.is_none()).for_each(|it| it.timeout_count = 0);
