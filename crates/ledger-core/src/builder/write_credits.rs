@@ -12,6 +12,8 @@ use crate::ConnectionId;
 
 /// An executor reports after every block, so one that has missed two reports gets no credit.
 const REPORT_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(3);
+/// Slow blocks are further apart than `REPORT_TIMEOUT`, so a report also lasts for this many openings.
+const MIN_REPORT_OPENINGS: u64 = 2;
 const MILLIWRITES: u64 = 1000;
 /// Bounds how far one size class gets ahead of the other. It exceeds the largest checkpoint.
 const MAX_BALANCE_WRITES: i64 = 256;
@@ -39,6 +41,8 @@ struct Account {
     lines: PerSize<Line>,
     round_milliwrites: u64,
     report_time: Time,
+    /// The blocks that have opened since the report.
+    opening_count: u64,
     /// The part of the credit for which the open block has no room.
     overcommitted: u32,
     /// The last block for which the executor had credit for its demand.
@@ -128,7 +132,7 @@ impl WriteCredits {
         mut demand: Demand,
     ) {
         let account = self.accounts.entry(lease).or_default();
-        (account.connection, account.report_time) = (connection, now);
+        (account.connection, account.report_time, account.opening_count) = (connection, now, 0);
         account.round_milliwrites = demand.round_milliwrites;
         if demand.height >= account.credited_height {
             self.unreported_leases.remove(&lease);
@@ -168,7 +172,10 @@ impl WriteCredits {
             for line in [&mut account.lines.small, &mut account.lines.large] {
                 (line.credit, line.covers_first_checkpoint) = (0, false);
             }
-            now - account.report_time < REPORT_TIMEOUT && is_live(*lease)
+            account.opening_count += 1;
+            let is_current = now - account.report_time < REPORT_TIMEOUT
+                || account.opening_count <= MIN_REPORT_OPENINGS;
+            is_current && is_live(*lease)
         });
         let costs = self.accounts.values().map(|account| account.round_milliwrites);
         self.round_milliwrites = costs.fold(0, u64::saturating_add);
@@ -333,6 +340,17 @@ mod tests {
         assert_eq!(plan_block(&mut credits, 40, true), [(1, 20), (2, 20)]);
         [1, 2].into_iter().for_each(|lease| credits.record_commit(LeaseId(lease)));
         assert_eq!(plan_block(&mut credits, 45, true), [(1, 40), (2, 5)]);
+    }
+
+    #[test]
+    fn keeps_a_report_for_two_openings_however_slow_the_blocks_are() {
+        let mut credits = WriteCredits::default();
+        report(&mut credits, 1, 1, &[(3000, 10)]);
+        let has_accounts = [2, 4, 6].map(|seconds| {
+            credits.begin_block(NOW + Duration::from_secs(seconds), |_| true);
+            credits.has_account(LeaseId(1))
+        });
+        assert_eq!(has_accounts, [true, true, false]);
     }
 
     #[test]
