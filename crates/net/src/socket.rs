@@ -2,6 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -11,6 +13,8 @@ use tokio::time::{Instant, Sleep, sleep};
 
 /// How often a blocked write is attempted within its timeout.
 const ATTEMPT_COUNT: u32 = 10;
+/// With the IP and TCP headers, this stays below the 576 bytes that every path carries.
+const SMALL_SEGMENT_BYTES: usize = 488;
 
 /// tokio's plain writes suppress the signal, but its vectored ones, which TLS uses, call `writev`.
 #[derive(Debug)]
@@ -18,13 +22,15 @@ pub(crate) struct SignalFreeSocket {
     pub stream: TcpStream,
     /// A write fails once the peer has accepted no byte for this long.
     pub write_timeout: Option<Duration>,
+    /// While it is set, each send has at most `SMALL_SEGMENT_BYTES`, in a segment of its own.
+    pub limits_segments: Option<Arc<AtomicBool>>,
     /// The time at which the write blocked, and the timer of its next attempt.
     stall: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl SignalFreeSocket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream, write_timeout: None, stall: None }
+        Self { stream, write_timeout: None, limits_segments: None, stall: None }
     }
 
     /// Apple's systems suppress the signal for the whole socket, and Windows has none.
@@ -35,8 +41,20 @@ impl SignalFreeSocket {
         let flags = libc::MSG_NOSIGNAL;
         #[cfg(not(all(unix, not(target_vendor = "apple"))))]
         let flags = 0;
-        let buffers = &buffers[..buffers.len().min(MAX_BUFFER_COUNT)];
-        socket2::SockRef::from(&self.stream).send_vectored_with_flags(buffers, flags)
+        let socket = socket2::SockRef::from(&self.stream);
+        if self.has_segment_limit() {
+            // Linux then merges the bytes with no later ones, also in a retransmission.
+            #[cfg(target_os = "linux")]
+            let flags = flags | libc::MSG_EOR;
+            let bytes = buffers.iter().flat_map(|buffer| buffer.iter().copied());
+            let segment: Vec<u8> = bytes.take(SMALL_SEGMENT_BYTES).collect();
+            return socket.send_with_flags(&segment, flags);
+        }
+        socket.send_vectored_with_flags(&buffers[..buffers.len().min(MAX_BUFFER_COUNT)], flags)
+    }
+
+    fn has_segment_limit(&self) -> bool {
+        self.limits_segments.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed))
     }
 
     fn poll_send(
@@ -98,6 +116,9 @@ impl AsyncWrite for SignalFreeSocket {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.has_segment_limit() {
+            return self.poll_write_vectored(context, &[IoSlice::new(buffer)]);
+        }
         let result = Pin::new(&mut self.stream).poll_write(context, buffer);
         self.check_write_timeout(context, &[IoSlice::new(buffer)], result)
     }
@@ -133,6 +154,19 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(10);
+
+    #[tokio::test]
+    async fn writes_one_small_segment_at_a_time_while_the_limit_is_set() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut socket, flag) = (SignalFreeSocket::new(stream), Arc::new(AtomicBool::new(true)));
+        socket.limits_segments = Some(flag.clone());
+        let buffers = [IoSlice::new(&[1; 100]), IoSlice::new(&[2; 1900])];
+        assert_eq!(socket.write_vectored(&buffers).await.unwrap(), SMALL_SEGMENT_BYTES);
+        assert_eq!(socket.write(&[3; 2000]).await.unwrap(), SMALL_SEGMENT_BYTES);
+        flag.store(false, Ordering::Relaxed);
+        assert_eq!(socket.write(&[4; 2000]).await.unwrap(), 2000);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn times_out_a_write_only_after_the_peer_stops_reading() {

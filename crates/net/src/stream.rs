@@ -2,6 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -49,11 +51,20 @@ impl Stream {
 
     /// Makes a write fail with `TimedOut` once the peer has accepted no byte for `timeout`.
     pub fn set_write_timeout(&mut self, timeout: Duration) {
-        let socket = match &mut self.transport {
+        self.borrow_socket_mut().write_timeout = Some(timeout);
+    }
+
+    /// While `is_enabled` is set, writes leave in packets of at most 576 bytes, which pass a path
+    /// that silently drops larger ones. Only Linux guarantees that it does not merge them.
+    pub fn set_segment_limit(&mut self, is_enabled: Arc<AtomicBool>) {
+        self.borrow_socket_mut().limits_segments = Some(is_enabled);
+    }
+
+    fn borrow_socket_mut(&mut self) -> &mut SignalFreeSocket {
+        match &mut self.transport {
             Either::Left(socket) => socket,
             Either::Right(stream) => stream.get_mut().0,
-        };
-        socket.write_timeout = Some(timeout);
+        }
     }
 
     /// Returns `None` without TLS, and for an anonymous client.

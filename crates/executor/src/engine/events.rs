@@ -35,6 +35,11 @@ impl Engine {
         self.voters.poll_action()
     }
 
+    /// Whether the driver should send its requests to the voters in packets that every path carries.
+    pub fn needs_small_packets(&self, now: Time) -> bool {
+        now < self.voters.small_packets_until
+    }
+
     /// `nonce` is that of the voter's `Hello`.
     pub fn handle_ledger_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
         self.voters.handle_connected(node, nonce, now);

@@ -395,6 +395,7 @@ impl EventLoop {
         }
         self.streams.flush_streams(&mut self.context);
         while let Some(action) = self.context.engine.poll_ledger_action() {
+            self.links.set_segment_limit(self.context.engine.needs_small_packets(self.context.now));
             match action {
                 LedgerAction::Connect(node) => self.links.connect_voter(node),
                 LedgerAction::Send(node, request) => {

@@ -1,6 +1,8 @@
 //! Connections to the voters. The engine decides when to open one and what to send.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use leasehold_config::ExecutorConfig;
 use leasehold_net::{ClientConnection, Connector, NodeIdentity, find_protocol_error, write_frame};
@@ -43,6 +45,7 @@ pub(super) struct Links {
     sender: EventSender,
     mismatches: Mismatches,
     last_generation: u64,
+    limits_segments: Arc<AtomicBool>,
 }
 
 impl Links {
@@ -62,7 +65,13 @@ impl Links {
             sender,
             mismatches,
             last_generation: 0,
+            limits_segments: Arc::default(),
         }
+    }
+
+    /// Applies to the bytes that any link writes from now on.
+    pub fn set_segment_limit(&self, is_enabled: bool) {
+        self.limits_segments.store(is_enabled, Ordering::Relaxed);
     }
 
     /// Events of a replaced connection must not reach the engine.
@@ -85,6 +94,7 @@ impl Links {
             connector: self.connector.clone(),
             sender: self.sender.clone(),
             mismatches: self.mismatches.clone(),
+            limits_segments: self.limits_segments.clone(),
         };
         let task = self.runtime.spawn(task.run_link(receiver)).abort_handle();
         self.links[usize::from(node)] =
@@ -108,6 +118,7 @@ struct LinkTask {
     connector: Connector,
     sender: EventSender,
     mismatches: Mismatches,
+    limits_segments: Arc<AtomicBool>,
 }
 
 impl LinkTask {
@@ -130,9 +141,10 @@ impl LinkTask {
     ) -> io::Result<()> {
         let to_io_error = |error: Error| io::Error::new(io::ErrorKind::InvalidData, error);
         let identity = NodeIdentity::Ledger(self.node);
-        let stream = self.connector.connect_to_node(&self.address, identity).await?;
+        let mut stream = self.connector.connect_to_node(&self.address, identity).await?;
         // The backlog of a replaced connection would share a slow link with its successor.
         stream.reset_on_close()?;
+        stream.set_segment_limit(self.limits_segments.clone());
         let connection = ClientConnection::open(stream, self.chain_id).await;
         if let Some(error) = connection.as_ref().err().and_then(find_protocol_error) {
             self.mismatches.record_handshake(self.node, Some(error));

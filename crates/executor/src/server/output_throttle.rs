@@ -11,9 +11,9 @@ use std::time::Duration;
 use leasehold_protocol::Time;
 
 const SCAN_PERIOD: Duration = Duration::from_millis(50);
-/// Each costs a system call, so this bounds a scan to about a millisecond.
-const SOCKETS_PER_SCAN: usize = 2048;
-const MIN_BACKLOG_BYTES: libc::c_int = 4096;
+/// Each costs two system calls, so this bounds a scan to about a millisecond.
+const SOCKETS_PER_SCAN: usize = 1024;
+const MIN_BACKLOG_BYTES: u32 = 4096;
 /// Two full packets a second, so that the client sees no stall and keeps pinging.
 const THROTTLED_BYTES_PER_S: u32 = 3000;
 
@@ -58,7 +58,7 @@ impl OutputThrottle {
             let index = self.next_index % index_count;
             self.next_index = index + 1;
             if let Some(socket) = find_socket(index)
-                && count_unsent_bytes(socket) >= MIN_BACKLOG_BYTES
+                && count_backlog_bytes(socket) >= MIN_BACKLOG_BYTES
             {
                 set_max_rate(socket, THROTTLED_BYTES_PER_S);
                 if let Err(position) = self.indexes.binary_search(&index) {
@@ -69,14 +69,20 @@ impl OutputThrottle {
     }
 }
 
-/// Returns 0 if the kernel does not tell.
+/// Counts the bytes that are unsent, or lost and so to be sent again. Returns 0 if the kernel does not tell.
 #[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no library wraps SIOCOUTQNSD")]
-fn count_unsent_bytes(socket: BorrowedFd<'_>) -> libc::c_int {
-    let mut byte_count: libc::c_int = 0;
-    // SAFETY: the request writes one `c_int`.
-    unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut byte_count) };
-    byte_count
+#[expect(unsafe_code, reason = "no library wraps TCP_INFO or SIOCOUTQNSD")]
+fn count_backlog_bytes(socket: BorrowedFd<'_>) -> u32 {
+    let (mut unsent_bytes, mut length) = (0u32, size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: all zeros are a valid `tcp_info`. The calls write at most `length` bytes and one `c_int`.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let value = (&raw mut info).cast();
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &raw mut length);
+        libc::ioctl(socket.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut unsent_bytes);
+        info
+    };
+    unsent_bytes.saturating_add(info.tcpi_lost.saturating_mul(info.tcpi_snd_mss))
 }
 
 /// A failure leaves the rate as it was.
@@ -97,7 +103,7 @@ fn set_max_rate(socket: BorrowedFd<'_>, bytes_per_s: u32) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn count_unsent_bytes(_: BorrowedFd<'_>) -> libc::c_int {
+fn count_backlog_bytes(_: BorrowedFd<'_>) -> u32 {
     0
 }
 

@@ -299,7 +299,8 @@ impl Fixture {
                 LedgerAction::Send(_, request)
                     if encode_value(&request).len() > self.max_message_bytes[0] => {}
                 LedgerAction::Send(node, request) => {
-                    self.link.send_request(node, request, self.now)
+                    let has_small_packets = self.engine.needs_small_packets(self.now);
+                    self.link.send_request(node, request, has_small_packets, self.now)
                 }
             }
         }

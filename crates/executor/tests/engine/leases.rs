@@ -108,7 +108,13 @@ fn keeps_applying_across_an_election() {
     fixture.elect_leader(0);
     for step in 0..30 {
         fixture.apply(&mut writer, &encode_put(0, &[step])).unwrap();
-        if step < 7 { fixture.advance_time(BLOCK_TIME) } else { fixture.run_blocks(1) }
+        if step < 7 {
+            fixture.advance_time(BLOCK_TIME)
+        } else {
+            fixture.run_blocks(1)
+        }
+        // Commits go to the feed's source, which would also forward them as a follower.
+        assert!(step < 7 || fixture.find_feed_source() == Some(0), "step {step}");
     }
     assert_eq!(fixture.get_info(assignment).committed_sequence, writer.count);
 }

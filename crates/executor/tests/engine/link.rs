@@ -13,6 +13,8 @@ pub struct Link {
     pub delay: Duration,
     /// A larger request is lost, and blocks its connection as in TCP.
     pub max_request_bytes: Option<usize>,
+    /// `max_request_bytes` does not apply while the engine asks for small packets.
+    pub carries_small_packets: bool,
     /// `max_request_bytes` does not apply to the paths to these voters.
     pub intact_voters: Vec<NodeIndex>,
     /// The length of the bottleneck's queue. Closing a connection discards only what is behind it.
@@ -23,10 +25,17 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn send_request(&mut self, node: NodeIndex, request: LedgerRequest, now: Time) {
+    pub fn send_request(
+        &mut self,
+        node: NodeIndex,
+        request: LedgerRequest,
+        has_small_packets: bool,
+        now: Time,
+    ) {
         let byte_count = encode_value(&request).len();
         if self.max_request_bytes.is_some_and(|max_bytes| byte_count > max_bytes)
             && !self.intact_voters.contains(&node)
+            && !(has_small_packets && self.carries_small_packets)
         {
             self.blocked_voters.insert(node);
         }

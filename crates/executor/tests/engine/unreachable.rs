@@ -10,7 +10,7 @@ use crate::client::create_open;
 use crate::cluster::Cluster;
 use crate::fixture::*;
 use crate::standby::PRIMARY;
-use crate::uploads::Match;
+use crate::uploads::{Match, start_matches};
 
 fn create_report(assignment: Assignment) -> Body {
     Body::ReportUnreachable(UnreachableReport::Delegations(vec![assignment.number]))
@@ -140,4 +140,27 @@ fn makes_other_output_yield_while_a_commit_is_late() {
     assert_eq!(fixture.receive_responses(connection), []);
     fixture.run_blocks(1);
     fixture.await_opened(connection).unwrap();
+}
+
+/// The link carries the 160 kB in 3.2 s, but as under heavy loss, the connection fails every 2 s.
+#[test]
+fn returns_silent_delegations_although_no_connection_lasts_for_all_their_checkpoints() {
+    let mut fixture = Fixture::new();
+    let mut games = start_matches(&mut fixture, 20);
+    fixture.link.bytes_per_s = Some(50_000.0);
+    for game in &mut games {
+        game.send_ping(&mut fixture);
+        game.write_bytes(&mut fixture, 8000);
+    }
+    let numbers = games.iter().map(|game| game.assignment.number).collect();
+    fixture.submit(Body::ReportUnreachable(UnreachableReport::Delegations(numbers))).unwrap();
+    for _ in 0..7 {
+        fixture.run_blocks(5);
+        if let Some(node) = fixture.find_feed_source() {
+            fixture.engine.handle_ledger_disconnected(node);
+        }
+    }
+    for game in &games {
+        assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+    }
 }

@@ -190,3 +190,65 @@ fn applies_additions_that_are_announced_faster_than_one_per_round_trip() {
     let (_, opened) = fixture.open_channel(create_open(assignment)).unwrap();
     assert!(opened.snapshot.records.len() >= 28, "{} records", opened.snapshot.records.len());
 }
+
+pub fn start_matches(fixture: &mut Fixture, count: usize) -> Vec<Match> {
+    (0..count).map(|index| Match::start(fixture, &format!("m{index}"))).collect()
+}
+
+#[test]
+fn commits_in_small_packets_while_every_path_drops_large_ones() {
+    for (match_count, byte_count) in [(20, 200), (1, 3000), (2, 60_000)] {
+        let mut fixture = Fixture::new();
+        let mut games = start_matches(&mut fixture, match_count);
+        (fixture.link.max_request_bytes, fixture.link.carries_small_packets) = (Some(1400), true);
+        for step in 0..count_blocks(Duration::from_secs(80)) {
+            for game in &mut games {
+                let context = format!("{match_count} matches of {byte_count} bytes, block {step}");
+                assert_eq!(fixture.get_info(game.assignment).revoke_height, None, "{context}");
+                assert!(game.count_uncommitted(&fixture) < 15, "{context}");
+                game.write_bytes(&mut fixture, byte_count);
+            }
+            fixture.run_blocks(1);
+        }
+    }
+}
+
+/// Each election restarts the uploads. One checkpoint needs 1 or 3.5 s of the link, and all need over 8 s.
+#[test]
+fn commits_every_match_at_70_kbit_per_s_with_an_election_every_8_s() {
+    for (match_count, byte_count) in [(12, 8000), (4, 30_000)] {
+        let mut fixture = Fixture::new();
+        let mut games = start_matches(&mut fixture, match_count);
+        (fixture.link.bytes_per_s, fixture.large_credit) = (Some(8750.0), 100);
+        games.iter_mut().for_each(|game| game.write_bytes(&mut fixture, byte_count));
+        for _ in 0..7 {
+            fixture.run_blocks(17);
+            fixture.elect_leader((fixture.leader + 1) % 5);
+            fixture.advance_time(Duration::from_millis(1200));
+        }
+        for game in &games {
+            let info = fixture.get_info(game.assignment);
+            let result = (info.revoke_height, game.count_uncommitted(&fixture));
+            assert_eq!(result, (None, 0), "{match_count} matches of {byte_count} bytes");
+        }
+    }
+}
+
+#[test]
+fn ends_nothing_after_two_lost_commits_with_a_long_wait_for_credit_between() {
+    let mut fixture = Fixture::new();
+    let mut game = Match::start(&mut fixture, "m");
+    game.write_bytes(&mut fixture, 8);
+    for loss_count in 1..=2 {
+        (fixture.holds_commits, fixture.credit) = (true, 400);
+        fixture.run_blocks(1);
+        (fixture.holds_commits, fixture.credit) = (false, 0);
+        fixture.run_blocks(2 * MAX_LOCKED_BLOCKS);
+        assert_eq!(fixture.engine.get_status(fixture.now).counters.expired_commits, loss_count);
+        assert_eq!(game.count_uncommitted(&fixture), 1);
+    }
+    fixture.credit = 400;
+    fixture.run_blocks(2);
+    let info = fixture.get_info(game.assignment);
+    assert_eq!((info.revoke_height, info.end, game.count_uncommitted(&fixture)), (None, None, 0));
+}

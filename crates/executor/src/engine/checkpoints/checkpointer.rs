@@ -229,8 +229,14 @@ impl Checkpointer {
         self.plan.is_some()
     }
 
-    /// Follows each change of the delegations that are silent or revoked.
-    pub fn update_uploads(&mut self, voters: &mut Voters, delegations: &Delegations, now: Time) {
+    /// Follows each change of the delegations that are silent or revoked. Returns whether one of
+    /// their checkpoints is competing for the link.
+    pub fn update_uploads(
+        &mut self,
+        voters: &mut Voters,
+        delegations: &Delegations,
+        now: Time,
+    ) -> bool {
         let PerSize { small, large } = self.minimum_credits;
         let has_deadline = self.commits.update_uploads(voters, delegations)
             || small.deadline_writes + large.deadline_writes > 0;
@@ -239,6 +245,7 @@ impl Checkpointer {
         if (has_deadline && voters.uplink.is_slow()) || (has_feed && voters.uplink.is_late(now)) {
             self.urgent_until = now + URGENCY_HOLD_TIME;
         }
+        has_deadline && now < self.urgent_until
     }
 
     pub fn run_due_work(&mut self, context: &mut CommitContext<'_>) {
@@ -475,17 +482,18 @@ impl Checkpointer {
         if !is_fence {
             context.delegations.schedule.set_cost(index, milliwrites);
         }
+        let is_retry = self.commits.upload.has_expired(number);
         let key = IsolationKey {
             priority: urgency.into(),
             size: SizeClass::classify(milliwrites),
-            is_suspect: checkpoint.delta.len() >= PACKET_BYTES
-                && self.commits.upload.has_expired(number),
+            is_suspect: checkpoint.delta.len() >= PACKET_BYTES && is_retry,
         };
         let must_isolate = plan.isolation_key.is_some_and(|last| {
             last.is_suspect != key.is_suspect
                 || (context.voters.uplink.is_slow() && (last != key || key.has_own_commit()))
         });
-        if must_isolate || plan.packer.is_oversized_with(&budget, size) {
+        let max_bytes = context.voters.uplink.get_max_commit_bytes(is_retry);
+        if must_isolate || plan.packer.is_oversized_with(&budget, size, max_bytes) {
             self.seal_commit(context, plan);
         }
         if plan.packer.count_writes_with(&budget, size) > plan.get_step_writes() {

@@ -144,9 +144,16 @@ impl Packer {
     }
 
     /// Returns whether one more checkpoint of `size` would make the commit too large.
-    pub fn is_oversized_with(&self, budget: &Budget, size: CheckpointSize) -> bool {
+    pub fn is_oversized_with(
+        &self,
+        budget: &Budget,
+        size: CheckpointSize,
+        max_bytes: usize,
+    ) -> bool {
         !self.is_empty()
             && (self.checkpoint_bytes + size.bytes > MAX_BYTES
+                || (MAX_COMMIT_OVERHEAD_BYTES + self.checkpoint_bytes + size.bytes) as usize
+                    > max_bytes
                 || self.count_writes_with(budget, size)
                     > MAX_WRITES.min(budget.get_max_transaction_writes()))
     }

@@ -26,6 +26,9 @@ const BANDWIDTH_MARGIN: f64 = 2.0;
 /// Half of the slowest supported link, which the other size class may share. The validity of a
 /// commit on a slow link assumes this rate, because an expiry discards the upload.
 const MIN_BYTES_PER_S: f64 = 3500.0;
+/// The size of a commit with several checkpoints: the least limit on a slow link, and the limit after a loss.
+const MIN_SHARED_COMMIT_BYTES: usize = 4 * 1024;
+const RETRY_COMMIT_BYTES: usize = 16 * 1024;
 /// Bounds how far one size class gets ahead of the other.
 const MAX_BALANCE_BYTES: i64 = 16 * 1024;
 
@@ -248,6 +251,17 @@ impl Uplink {
             false => {
                 self.window.get_round_trip() * (total_bytes / self.window.get_window_bytes()) as u32
             }
+        }
+    }
+
+    /// Returns the most bytes of a commit with several checkpoints. None of them commits before all
+    /// have arrived, and a new connection sends all again. `is_retry` says that one has expired before.
+    pub fn get_max_commit_bytes(&self, is_retry: bool) -> usize {
+        match self.window.get_limiting_bytes_per_s() {
+            Some(bytes_per_s) => ((bytes_per_s * TARGET_DELAY.as_secs_f64() / 2.0) as usize)
+                .next_multiple_of(MIN_SHARED_COMMIT_BYTES),
+            None if is_retry => RETRY_COMMIT_BYTES,
+            None => usize::MAX,
         }
     }
 

@@ -31,6 +31,9 @@ const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
 const MAX_LAG_BLOCKS: u64 = 2;
 /// A working follower stays the route until the leader's link has been prompt for this long.
 const PROBATION_TIME: Duration = Duration::from_secs(10);
+/// After an upload timed out, all links use small packets for this long, because the path may drop
+/// larger ones silently.
+const SMALL_PACKET_TIME: Duration = Duration::from_secs(60);
 /// A voter whose upload timed out is not refused as the source once the feed has been silent this long.
 const MAX_REROUTE_TIME: Duration = Duration::from_secs(2);
 /// Lets another voter supply the blocks that this one no longer has.
@@ -128,6 +131,7 @@ pub(in crate::engine) struct Voters {
     grace_until: Time,
     last_request_id: RequestId,
     actions: VecDeque<LedgerAction>,
+    pub small_packets_until: Time,
     pub loader: Loader,
     pub uplink: Uplink,
 }
@@ -151,6 +155,7 @@ impl Voters {
             grace_until: Time::ZERO,
             last_request_id: 0,
             actions: VecDeque::new(),
+            small_packets_until: Time::ZERO,
             loader: Loader::default(),
             uplink: Uplink::new(),
         }
@@ -387,6 +392,7 @@ impl Voters {
             self.find_live_source(now).filter(|_| self.uplink.has_late_bulk_data(now))
         {
             self.links[usize::from(source)].upload_retry_at = now + PROBATION_TIME;
+            self.small_packets_until = now + SMALL_PACKET_TIME;
         }
     }
 

@@ -1,0 +1,23 @@
+// P5: every path from an executor to the voters drops full-size packets. Each match has checkpoints of
+// `--bytes` (200), which together exceed a packet. All must keep committing. --control drops nothing.
+import { Cluster, getOption, hasFlag, reportVerdict, sleep } from "../support/bridge-cluster.mjs";
+import { startMatches, summarizeMatches } from "../support/bridge-matches.mjs";
+
+const cluster = await Cluster.start({ executorCount: 1 });
+const matches = await startMatches(cluster.createClient(), {
+  count: 20,
+  valueBytes: getOption("bytes", 200),
+  intervalMs: 400,
+});
+await sleep(3000);
+if (!hasFlag("control")) cluster.dropPackets(cluster.executors, cluster.voters, "ip length > 576");
+await sleep(15000);
+const earlierCounts = matches.map((match) => match.committedCount);
+await sleep(10000);
+const stalled = matches.filter(
+  (match, index) => match.ends.length > 0 || match.committedCount === earlierCounts[index],
+);
+reportVerdict(
+  stalled.length === 0,
+  `${stalled.length} matches ended or stalled; ${summarizeMatches(matches).text}`,
+);
