@@ -31,11 +31,11 @@ impl Core {
                 return core.fail_connection(connection, error.to_string());
             }
             let Context { environment, ledger, executors, .. } = &mut core.context;
-            let is_large_frame = environment.network.restore_input(connection, buffer, now);
+            let is_download = environment.network.restore_input(connection, buffer, now);
             if let Some(source) = source {
                 ledger.observe_input(source);
             } else if let Some(link) = executors.links.get_mut(connection) {
-                link.observe_input(environment, is_large_frame);
+                link.observe_input(environment, is_download);
             }
         });
     }

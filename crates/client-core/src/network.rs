@@ -77,6 +77,8 @@ struct Connection {
     node: Option<NodeIndex>,
     has_hello: bool,
     output: Vec<u8>,
+    /// The driver gets no output meanwhile.
+    is_held: bool,
     /// The offset of the frame in `output` that can take more messages.
     open_frame: Option<usize>,
     /// An incomplete frame.
@@ -111,6 +113,7 @@ impl Network {
             node,
             has_hello: false,
             output,
+            is_held: false,
             open_frame: None,
             input: Vec::new(),
             download: None,
@@ -170,10 +173,11 @@ impl Network {
 
     #[inline]
     fn append_message(&mut self, id: ConnectionId, encode: impl FnOnce(&mut Vec<u8>)) {
-        let Some(Connection { output, open_frame, .. }) = self.connections.get_mut(id) else {
+        let Some(Connection { output, open_frame, is_held, .. }) = self.connections.get_mut(id)
+        else {
             return;
         };
-        if output.is_empty() {
+        if output.is_empty() && !*is_held {
             self.actions.push_back(Action::Transmit(id));
         }
         let frame_start = open_frame.unwrap_or_else(|| {
@@ -195,13 +199,26 @@ impl Network {
         *open_frame = (length < FRAME_TARGET_BYTES).then_some(frame_start);
     }
 
+    /// Returns whether that changes anything.
+    pub fn set_held(&mut self, id: ConnectionId, is_held: bool) -> bool {
+        let Some(connection) = self.connections.get_mut(id).filter(|it| it.is_held != is_held)
+        else {
+            return false;
+        };
+        connection.is_held = is_held;
+        if self.has_output(id) {
+            self.actions.push_back(Action::Transmit(id));
+        }
+        true
+    }
+
     pub fn has_output(&self, id: ConnectionId) -> bool {
-        self.connections.get(id).is_some_and(|connection| !connection.output.is_empty())
+        self.connections.get(id).is_some_and(|it| !it.is_held && !it.output.is_empty())
     }
 
     pub fn take_output(&mut self, id: ConnectionId, buffer: &mut Vec<u8>) {
         clear_buffer(buffer);
-        if let Some(connection) = self.connections.get_mut(id) {
+        if let Some(connection) = self.connections.get_mut(id).filter(|it| !it.is_held) {
             std::mem::swap(buffer, &mut connection.output);
             connection.open_frame = None;
         }
@@ -212,8 +229,8 @@ impl Network {
         self.connections.get_mut(id).map(|connection| std::mem::take(&mut connection.input))
     }
 
-    /// Stores the incomplete frame that remains after an input at `now`. Returns whether it is
-    /// large.
+    /// Stores the incomplete frame that remains after an input at `now`. Returns whether that
+    /// input continued a slow download.
     pub fn restore_input(&mut self, id: ConnectionId, mut input: Vec<u8>, now: Time) -> bool {
         let Some(connection) = self.connections.get_mut(id) else { return false };
         let frame_bytes = input.first_chunk().map_or(0, |header| u32::from_le_bytes(*header));
@@ -223,7 +240,7 @@ impl Network {
             clear_buffer(&mut input);
         }
         connection.input = input;
-        connection.download.is_some()
+        download.get_duration() >= MIN_DOWNLOAD_TIME
     }
 
     /// Removes the next complete frame from `input`.

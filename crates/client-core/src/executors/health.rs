@@ -136,7 +136,7 @@ impl Health {
         self.progress_count = 0;
     }
 
-    /// Input has ended inside a large frame, behind which the confirmations wait.
+    /// Large frames arrive slowly, and the confirmations wait behind them.
     pub fn observe_download(&mut self, now: Time) {
         // One snapshot that arrives in two pieces shows nothing about the other direction.
         if now >= self.download_at {
@@ -184,6 +184,10 @@ impl Health {
     /// Returns for how long the worse direction has made no progress.
     pub fn get_delay(&self, now: Time) -> Duration {
         measure_wait(Some(self.input), now).max(measure_wait(self.confirmation, now))
+    }
+
+    pub fn is_input_stalled(&self, now: Time) -> bool {
+        measure_wait(Some(self.input), now) >= STALL_DELAY
     }
 
     pub fn is_late(&self, now: Time) -> bool {

@@ -97,13 +97,13 @@ impl Link {
         self.coalescer.record_write(now)
     }
 
-    /// `is_large_frame` says that the input ended inside a large frame, behind which the
-    /// confirmations wait.
-    pub fn observe_input(&mut self, environment: &mut Environment, is_large_frame: bool) {
-        if is_large_frame {
+    /// `is_download` says that large frames arrive slowly, and the confirmations wait behind them.
+    pub fn observe_input(&mut self, environment: &mut Environment, is_download: bool) {
+        if is_download {
             self.health.observe_download(environment.now);
         }
-        if self.bound_count > 0 && self.health.is_ping_due(environment.now) {
+        let was_held = environment.network.set_held(self.connection, false);
+        if self.bound_count > 0 && (was_held || self.health.is_ping_due(environment.now)) {
             self.send_ping(&mut environment.network);
         }
         self.health.observe_input(environment.now);
@@ -197,8 +197,13 @@ impl Link {
             self.use_time = now;
         }
         self.health.handle_tick(now, is_late);
-        if self.withholds_ping && !self.has_pinged && self.health.get_service_time(now).is_some() {
+        // Another link may have made the lease reachable since this one withheld its ping.
+        if !self.has_pinged && self.health.get_service_time(now).is_some() {
             self.send_ping(&mut environment.network);
+        }
+        // After a ping, the executor takes any byte for a sign that this client hears it.
+        if self.has_pinged && self.health.is_input_stalled(now) {
+            environment.network.set_held(self.connection, true);
         }
         let condition = self.health.get_condition(now);
         if std::mem::replace(&mut self.condition, condition) != condition {

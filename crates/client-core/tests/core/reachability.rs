@@ -6,7 +6,9 @@ use leasehold_client_core::ConnectionState::{Connected, Reconnecting};
 use leasehold_client_core::{
     ConnectionState, Credential, Event, HandleOptions, RequestOptions, Target, TransactionBuffer,
 };
-use leasehold_protocol::wire::{ExecutorRequest, ExecutorResponse, Opened, Snapshot, Watermark};
+use leasehold_protocol::wire::{
+    ExecutorRequest, ExecutorResponse, Opened, Snapshot, Watermark, append_frame, append_value,
+};
 use leasehold_protocol::{
     Body, Budget, ChainId, DelegationNumber, Height, KeyList, KeyTable, Sequence, UnreachableReport,
 };
@@ -289,5 +291,71 @@ fn reports_an_executor_that_answers_each_open_but_no_transaction() {
         }
     }
     assert!(open_count > 1);
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}
+
+/// The executor counts a writer only after a ping, and a busy one is never idle long enough for one.
+#[test]
+fn sends_a_withheld_ping_after_the_lease_has_become_reachable_otherwise() {
+    let (mut fixture, handles) = open_handles(1, 1, false);
+    fixture.is_executor_silent = true;
+    fixture.advance_time(Duration::from_secs(4));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+    fixture.is_executor_silent = false;
+    fixture.disconnect_executor();
+    while grant_opens(&mut fixture, Sequence(0)) == 0 {
+        fixture.advance_time(Duration::from_millis(50));
+    }
+    // A late tick resets the lease's reachability, as another served connection does.
+    fixture.now += Duration::from_secs(1);
+    let is_ping = |request: ExecutorRequest<'_>| (request == ExecutorRequest::Ping).then_some(());
+    let mut ping_count = 0;
+    for number in 1..20 {
+        let mut transaction = TransactionBuffer::new();
+        fixture.core.submit_transaction(handles[0], transaction.add(0, 1), None).unwrap();
+        fixture.exchange_messages();
+        fixture.advance_time(Duration::from_millis(50));
+        if number > 2 {
+            acknowledge_run(&mut fixture, 0, number - 2, 1);
+        }
+        ping_count += fixture.take_executor_requests(is_ping).len();
+    }
+    assert_eq!(ping_count, 1);
+}
+
+/// The executor would take any request for a sign that this writer hears it.
+#[test]
+fn sends_nothing_to_an_executor_that_it_does_not_hear_and_pings_once_it_does() {
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    let connection = fixture.executor.unwrap();
+    fixture.is_executor_silent = true;
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.core.request_read(handles[0]).unwrap();
+    assert!(!fixture.core.has_output(connection));
+    fixture.is_executor_silent = false;
+    fixture.advance_time(Duration::from_millis(50));
+    let requests = fixture.take_executor_requests(|request| Some(format!("{request:?}")));
+    assert_eq!(requests, ["Read { channel: 0 }", "Ping"]);
+}
+
+#[test]
+fn reports_an_executor_that_receives_no_request_although_its_large_frames_arrive_in_parts() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.advance_time(Duration::from_secs(2));
+    let connection = fixture.executor.unwrap();
+    let watermark = Watermark { sequence: Sequence(0), height: Height(0), count: 0 };
+    let mut frame = Vec::new();
+    append_frame(&mut frame, |output| {
+        while output.len() < 2000 {
+            append_value(output, &ExecutorResponse::Committed { channel: 0, watermark });
+        }
+    });
+    fixture.drops_requests = true;
+    for _ in 0..120 {
+        frame
+            .chunks(1460)
+            .for_each(|part| fixture.core.handle_input(fixture.now, connection, part));
+        fixture.advance_time(Duration::from_millis(50));
+    }
     assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
 }
