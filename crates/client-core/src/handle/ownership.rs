@@ -89,7 +89,10 @@ impl Handle {
         let (has_read, has_successor) = (false, false);
         let call =
             Call { kind, id, delegation, first_poll, request_count: 0, has_read, has_successor };
-        if let Err(reason) = self.check_admission() {
+        // A refusal must not overtake the result of a pending call, so this call joins that one.
+        if let Err(reason) = self.check_admission()
+            && self.calls.queue.iter().all(|call| call.kind != kind)
+        {
             return self.outcomes.emit_result(&mut context.environment, call.into_result(&reason));
         }
         // The call takes over a request that is already in flight.

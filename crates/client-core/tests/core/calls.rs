@@ -8,7 +8,8 @@ use leasehold_client_core::{
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{ChannelId, CloseReason, ExecutorRequest, ExecutorResponse};
 use leasehold_protocol::{
-    Assignment, Body, Continuation, DelegationInfo, Effect, End, EndReason, Error, Sequence,
+    Assignment, Body, Continuation, DelegationInfo, Effect, End, EndReason, Error, Outcome,
+    Sequence,
 };
 
 use crate::fixture::{Fixture, Submission};
@@ -328,4 +329,19 @@ fn starts_one_successor_for_a_program_that_fails_before_each_snapshot() {
     }
     assert_eq!(model.fixture.delegations.len(), 2);
     assert_eq!(model.calls[0].result, Some(Err("outcome_unknown")));
+}
+
+/// The drivers match results with calls by their order.
+#[test]
+fn gives_no_result_to_a_call_after_a_detach_before_that_of_an_earlier_call() {
+    for start_call in [client::Core::request_resume, client::Core::request_revoke] {
+        let (mut fixture, handles) = open_handles(1, 1, false);
+        start_call(&mut fixture.core, fixture.now, handles[0]);
+        fixture.core.detach_handle(fixture.now, handles[0]);
+        start_call(&mut fixture.core, fixture.now, handles[0]);
+        assert!(fixture.core.poll_call_result().is_none());
+        revert_delegations(&mut fixture, Continuation::Terminal(Outcome::TimedOut));
+        fixture.advance_time(5 * BLOCK_TIME);
+        assert_eq!(std::iter::from_fn(|| fixture.core.poll_call_result()).count(), 2);
+    }
 }
