@@ -60,6 +60,7 @@ pub struct Fixture {
     /// No voter supplies the state of a new delegation.
     pub holds_grants: bool,
     pub grant_read_count: usize,
+    pub echo_count: usize,
     /// `holds_grants` applies to the reads after this many.
     pub max_grant_read_count: usize,
     /// Alters each commit on its way to the ledger, and keeps its ID.
@@ -143,6 +144,7 @@ impl Fixture {
             holds_modules: false,
             holds_grants: false,
             grant_read_count: 0,
+            echo_count: 0,
             max_grant_read_count: usize::MAX,
             alter_commit: None,
             commit_refusal: None,
@@ -321,6 +323,8 @@ impl Fixture {
 
     fn handle_request(&mut self, node: NodeIndex, request: LedgerRequest) {
         let height = self.get_height(node);
+        self.echo_count +=
+            usize::from(matches!(request, LedgerRequest::Query { query: Query::Echo(_), .. }));
         if let LedgerRequest::Query { query: query @ Query::ModulePart { .. }, .. } = &request {
             self.module_reads.push(query.clone());
             if self.holds_modules {

@@ -223,6 +223,19 @@ fn keeps_the_group_from_an_executor_whose_path_drops_large_packets() {
     }
 }
 
+/// On a slow link, an echo for each block that queued during a pause would delay the renewal.
+#[test]
+fn sends_no_echo_for_blocks_that_arrive_together() {
+    let (mut cluster, ..) = start_unsaved_match(2);
+    cluster.executors.iter_mut().for_each(|executor| executor.max_message_bytes[1] = 1400);
+    cluster.holds_streams = true;
+    cluster.run_blocks(2);
+    let echo_count = cluster.executors[PRIMARY].echo_count;
+    assert!(echo_count > 0);
+    (0..7).for_each(|_| _ = cluster.seal_block(None));
+    assert_eq!(cluster.executors[PRIMARY].echo_count, echo_count);
+}
+
 #[test]
 fn leaves_the_group_with_its_primary_when_clients_reach_both_of_two_executors() {
     // The standby's silence begins up to two periods earlier.

@@ -68,7 +68,10 @@ impl FlowWindow {
     /// Forgets the transfers of the previous connection. The new one probably has the same
     /// bottleneck, so a small window and a measured bandwidth stay.
     pub fn reset(&mut self, now: Time) {
-        let max_bytes = if self.is_late(now) { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
+        // The feed's timeout has no allowance for the round trip, and the same backlog would stall
+        // the feed on each new connection.
+        let is_late = self.is_late(if self.has_backlog() { now + self.round_trip } else { now });
+        let max_bytes = if is_late { MIN_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
         *self = Self {
             window_bytes: self.window_bytes.min(max_bytes),
             round_trip: self.round_trip,
@@ -220,5 +223,16 @@ mod tests {
         saturate_link(window, 1e6, 1);
         let (used_bytes_per_s, _) = saturate_link(window, 1e6, 250);
         assert!(used_bytes_per_s > 4e5, "{used_bytes_per_s}");
+    }
+
+    #[test]
+    fn shrinks_after_a_backlog_that_stalled_the_feed_whatever_the_round_trip() {
+        let mut window = FlowWindow::new(TARGET_DELAY);
+        window.record_transfer(1, 100, Time::ZERO);
+        let start_time = Time::ZERO + Duration::from_millis(300);
+        window.record_answer(1, start_time);
+        window.record_transfer(2, INITIAL_WINDOW_BYTES, start_time);
+        window.reset(start_time + Duration::from_millis(900));
+        assert_eq!(window.get_window_bytes(), MIN_WINDOW_BYTES);
     }
 }

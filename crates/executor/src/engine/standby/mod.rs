@@ -126,10 +126,11 @@ impl Standby {
     /// Follows the events of a block.
     pub fn complete_block(&mut self, context: &mut StandbyContext<'_>) {
         self.replicas.complete_block(context);
-        self.request_resubmission();
+        // The block may have lost the changes. No echo is due: after a pause, many blocks arrive at once.
+        self.resubmit_at = Time::ZERO;
     }
 
-    /// The next `submit_changes` repeats all changes, because a block or a leader may have lost them.
+    /// The next `submit_changes` repeats all changes, because the last route may have lost them.
     pub fn request_resubmission(&mut self) {
         self.resubmit_at = Time::ZERO;
         self.ping.request_echo();
