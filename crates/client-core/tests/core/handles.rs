@@ -47,6 +47,17 @@ fn classifies_unacknowledged_transactions_of_a_holder_that_was_displaced_while_d
 }
 
 #[test]
+fn counts_no_transaction_of_a_later_holder_as_its_own() {
+    let (mut fixture, _) = open_handles(1, 3, false);
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = Sequence(3);
+    info.slots = vec![SlotState { slot: 0, count: 3, epoch_starts: vec![0, 1], rank: RANK }];
+    revert_delegations(&mut fixture, Continuation::Terminal(Outcome::TimedOut));
+    fixture.advance_time(5 * BLOCK_TIME);
+    assert_eq!(take_outcomes(&mut fixture)[..2], ["applied 1..=1", "committed ..=1"]);
+}
+
+#[test]
 fn reports_a_displacement_that_follows_the_detach_of_a_handle() {
     let (mut fixture, handles) = open_handles(1, 1, false);
     fixture.core.detach_handle(fixture.now, handles[0]);
