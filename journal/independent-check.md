@@ -19,7 +19,7 @@ npm run independent-check -- --check peak/history.jsonl                  # Check
 | P1 rollbacks | A rollback's state is the last checkpoint. Only `reverted` loses transactions. | P1, life cycle |
 | P1 replay | A replay is announced, and loses nothing if the match continues. | P1, SDK |
 | version guards | A guard passes only directly after the transaction that created its version, also in a replay. | Transactions, SDK |
-| P2 single writer | Delegations and direct writes never overlap. A free record is not refused. | P2 |
+| P2 single writer | Delegations, reservations and direct writes never overlap. A free record is not refused. | P2 |
 | P2 acknowledgement after end | No `applied` for a transaction sent after any client saw the ending block. | P2 |
 | P3 whole checkpoints | A read has one lock, and exactly the first `sequence` transactions. A reserved record keeps its lock and its last checkpoint. | P3 |
 | P3 freshness | Ledger reads are linearizable on every node. An executor's read has what it acknowledged. | P3, SDK |
@@ -406,5 +406,5 @@ of its failure. In seed 353, one pending finish ended by a revoke after 11.7 s, 
 **`P3 whole checkpoints` is corrected.** A reserved record must show the expired delegation's lock and exactly its last checkpoint, until a successor
 starts, the name has an outcome, or 10 blocks have passed. It may be unlocked earlier only after the owner sent a revoke, or after three successors in a
 row expired. The history of seed 336 on `7158984` now fails only `P4 recovery time`. Seeds 336 and 353 started before the correction, and their histories
-were checked again with it. `P2 single writer` does not yet expect a direct write to be refused during a reservation; it reported none in these runs.
+were checked again with it.
 None of their reads showed a reservation. Six reads in seeds 336 and 349 showed no lock after an expiry with `reassign`, each after the owner's revoke or close.

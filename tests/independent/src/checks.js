@@ -129,8 +129,16 @@ function* checkSingleWriter(history) {
     const { code, height, lock } = t.result ?? {};
     const holder = delegations.find((d) => d.startHeight < height && isActiveAt(d, height));
     if (holder) yield ["a direct write changed a delegated record", t, holder];
+    // The order within a block is unknown, so the reservation must span the write's whole block.
+    const reserved = height && findReservation(history, t.table, height);
+    if (reserved?.endedHeight < height && !mayLackReservation(history, reserved, t.result.at)) {
+      yield ["a direct write changed a reserved record", t, reserved];
+    }
+    const sentHeight = history.timeline.getHeight(t.at);
     const isLock = (d) =>
-      d.number === lock && (d.endedHeight ?? Infinity) > history.timeline.getHeight(t.at);
+      d.number === lock &&
+      ((d.endedHeight ?? Infinity) > sentHeight ||
+        d === findReservation(history, t.table, sentHeight));
     if (code === "delegated" && !delegations.some(isLock)) yield ["a free record was refused", t];
   }
 }
@@ -144,21 +152,29 @@ function* checkAcknowledgementAfterEnd(history) {
   }
 }
 
-/** Returns the reserved delegation whose lock `read` must show, if there is one. */
-function findReservation(history, read) {
-  const { table, height, locks } = read;
+/** Returns the delegation for which the ledger may keep `table` reserved at `height`. */
+function findReservation(history, table, height) {
   const reserved = history.delegationsByTable
     .get(table)
     .find((d) => history.isReservedAt(d, height));
-  if (!reserved) return undefined;
-  if (history.outcomesByName.get(reserved.name).some((o) => o.height <= height)) return undefined;
-  if (locks.join() !== "null.null") return reserved;
-  // The history has neither the height of a revoke nor the ledger's decision on the retry limit.
+  const hasOutcome = history.outcomesByName.get(reserved?.name).some((o) => o.height <= height);
+  return hasOutcome ? undefined : reserved;
+}
+
+/** The history has neither the height of a revoke nor the ledger's decision on the retry limit. */
+function mayLackReservation(history, reserved, time) {
   const start = history.timeline.getTime(reserved.startHeight);
   const isRevoked = history
     .getEvents("revoke")
-    .some(({ name, at }) => name === reserved.name && at > start && at < read.at);
-  return isRevoked || history.hasUsedRetries(reserved) ? undefined : reserved;
+    .some(({ name, at }) => name === reserved.name && at > start && at < time);
+  return isRevoked || history.hasUsedRetries(reserved);
+}
+
+/** Returns the reserved delegation whose lock `read` must show, if there is one. */
+function findReservedLock(history, { table, height, locks, at }) {
+  const reserved = findReservation(history, table, height);
+  if (!reserved || locks.join() !== "null.null") return reserved;
+  return mayLackReservation(history, reserved, at) ? undefined : reserved;
 }
 
 function* checkWholeCheckpoints(history) {
@@ -166,7 +182,7 @@ function* checkWholeCheckpoints(history) {
     const active = history.delegationsByTable
       .get(read.table)
       .find((d) => isActiveAt(d, read.height));
-    const holder = active ?? findReservation(history, read);
+    const holder = active ?? findReservedLock(history, read);
     const sequence = holder ? countApplied(history, read, holder.name) : null;
     const expectedLock = `${holder?.number ?? null}.${sequence}`;
     if (read.locks.join() !== expectedLock) yield [`expected the lock ${expectedLock}`, read];

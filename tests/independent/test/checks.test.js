@@ -302,7 +302,9 @@ const ALTERATIONS = [
   ["version guards", "another version", (e) => (e.otherFinal.marks = "1010011")],
   ["P2 single writer", "overlapping", (e) => (e.second.startHeight = 2)],
   ["P2 single writer", "delegated record", (e) => (e.result6.height = 5)],
-  ["P2 single writer", "free record", (e) => (e.submit3.at = 7001)],
+  ["P2 single writer", "free record", (e) => ((e.submit3.at = 7001), (e.first.reassign = false))],
+  ["P2 single writer", "a free record", (e) => ((e.submit3.at = 7001), (e.second.startHeight = 3))],
+  ["P2 single writer", "reserved record", (e) => delaySuccessor(e, 3)],
   ["P2 acknowledgement after end", "after the end", (e) => (e.submit2.at = 7001)],
   ["P3 whole checkpoints", "expected the lock", (e) => e.checkpoint.locks.push("1.0")],
   ["P3 whole checkpoints", "prefix", (e) => (e.checkpoint.marks = "101")],
@@ -663,6 +665,12 @@ for (const [description, expectedLocks, alterHistory] of RESERVATION_CASES) {
     assert.deepEqual(acceptedLocks, expectedLocks);
   });
 }
+
+test("P2 accepts the refusal of a direct write during a reservation", () => {
+  const events = createHistory();
+  events.submit3.at = 7001;
+  assert.deepEqual(checkEvents(events)["P2 single writer"], []);
+});
 
 test("every check has an alteration", () => {
   assert.deepEqual([...new Set(ALTERATIONS.map(([check]) => check))], Object.keys(CHECKS));

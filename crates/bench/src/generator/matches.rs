@@ -101,6 +101,8 @@ pub struct Writer {
     pub open_delegation: u64,
     /// The sequence of the last snapshot or update.
     pub observed_sequence: u64,
+    /// The handle's last event was `Ended`.
+    pub has_just_ended: bool,
     pub is_closed: bool,
 }
 

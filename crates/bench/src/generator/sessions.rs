@@ -287,6 +287,8 @@ impl Generator<'_> {
             numbers: first - 1..last,
         };
         let is_ending = game.ended_at.is_some();
+        let follows_end =
+            std::mem::replace(&mut writer.has_just_ended, matches!(event, client::Event::Ended(_)));
         match event {
             client::Event::Applied {
                 first,
@@ -383,7 +385,8 @@ impl Generator<'_> {
             }
             client::Event::Update(update) => self.handle_update(id, writer_index, &update),
             // It follows the end of a delegation that the subscriber had no connection to.
-            client::Event::UpdatesDropped if !session.is_active => {}
+            client::Event::UpdatesDropped if follows_end && self.run.plan.scenario.has_faults() => {
+            }
             client::Event::UpdatesDropped => {
                 self.output.statistics.add_failure("a subscriber's updates were dropped")
             }

@@ -315,6 +315,10 @@ impl Scenario {
         self.events.iter().filter(move |event| event.action == action)
     }
 
+    pub fn has_faults(&self) -> bool {
+        self.random_faults.is_some() || self.events.iter().any(|event| event.action.is_fault())
+    }
+
     /// Returns sequences of faults. The faults of one sequence never overlap.
     pub fn list_fault_sequences(&self) -> Vec<Vec<ScenarioEvent>> {
         let scripted = self.events.iter().filter(|event| event.action.is_fault());

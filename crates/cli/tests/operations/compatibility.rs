@@ -12,6 +12,8 @@ use leasehold_config::{ExecutorConfig, LedgerConfig, Profile};
 use leasehold_ledger_state::State;
 use leasehold_net::rustls::pki_types::TrustAnchor;
 use leasehold_net::{NodeIdentity, load_roots};
+use leasehold_protocol::Block;
+use leasehold_replication::Storage;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -70,6 +72,27 @@ fn continues_a_chain_of_310bec8() -> Result<()> {
 #[test]
 fn opens_a_deployment_and_a_backup_of_310bec8() -> Result<()> {
     open_deployment("310bec8", 16)
+}
+
+/// The state hash also covers what no command prints.
+#[test]
+fn replays_the_log_of_each_release_to_the_state_of_its_backup() -> Result<()> {
+    for release in ["7770fcd", "a4b9bbc", "a5ade5c", "310bec8"] {
+        let directory = extract_fixture(release)?;
+        let backup = State::read_snapshot(File::open(directory.path().join("chain.backup"))?)?;
+        let data_directory = directory.path().join("chain/ledger-1");
+        let (storage, snapshot) = Storage::open(&data_directory, backup.get_chain_id(), 0)?;
+        let mut state = State::read_snapshot(snapshot.expect("the node has a snapshot"))?;
+        assert!(state.get_height() < backup.get_height(), "{release} has no block to replay");
+        for entry in storage.read_entries() {
+            let data = entry?.data;
+            if !data.is_empty() && state.get_height() < backup.get_height() {
+                state = state.apply_block(&Block::decode(&data)?)?.0;
+            }
+        }
+        assert_eq!(state.get_hash(), backup.get_hash(), "{release}");
+    }
+    Ok(())
 }
 
 fn continue_chain(release: &str, delegation_count: usize) -> Result<()> {
