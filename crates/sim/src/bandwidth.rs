@@ -95,6 +95,16 @@ impl Context {
         links.any(|link| link.bytes_per_s.is_some() && link.senders == (executor..executor + 1))
     }
 
+    /// Whether bytes wait on a limited link between `executor` and the voters.
+    pub fn has_ledger_backlog(&self, executor: ProcessIndex) -> bool {
+        let own = executor..executor + 1;
+        self.network
+            .bandwidth
+            .links
+            .iter()
+            .any(|link| !link.flows.is_empty() && (link.senders == own || link.receivers == own))
+    }
+
     /// Queues the payload on the link between the two processes, or transmits it at once.
     pub(crate) fn queue_payload(
         &mut self,

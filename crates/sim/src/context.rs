@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use crate::bandwidth::LinkId;
 use crate::checker::Checker;
 use crate::cluster::{Cluster, EXECUTORS, LEDGER_NODES, ProcessIndex};
+use crate::faults::Corruptions;
 use crate::genesis::create_genesis_state;
 use crate::ledger_node::NodeTask;
 use crate::network::{ConnectionId, Network, Side};
@@ -64,6 +65,7 @@ pub struct Context {
     pub disk_latencies: [Range<u64>; LEDGER_NODES.end],
     /// The number of faults that make each executor's compilations fail.
     pub memory_fault_counts: [u32; EXECUTORS.end],
+    pub corruptions: Corruptions,
     pub phase: Phase,
     /// The height at which the faults stopped.
     pub recovery_height: Height,
@@ -100,6 +102,7 @@ impl Context {
             counters: Counters::new(),
             disk_latencies: std::array::from_fn(|_| NORMAL_DISK_LATENCY),
             memory_fault_counts: [0; EXECUTORS.end],
+            corruptions: Corruptions::default(),
             phase: Phase::Faults,
             recovery_height: Height::ZERO,
             serving_nodes: BTreeSet::new(),

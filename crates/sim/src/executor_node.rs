@@ -144,7 +144,8 @@ impl ExecutorNode {
             }
             (Payload::Response(LedgerResponse::WriteCredit(_)), ..)
                 if context.network.credit_fault_counts[self.process] > 0 => {}
-            (Payload::Response(response), Some(voter), _) => {
+            (Payload::Response(mut response), Some(voter), _) => {
+                context.restore_commit_ids(&mut response);
                 context.write_trace(self.process, format_args!("<- {voter} {response:?}"));
                 self.engine.handle_ledger_response(voter, response, now);
             }

@@ -9,7 +9,7 @@ use leasehold_consensus::{
 };
 use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
-use leasehold_protocol::wire::LedgerResponse;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Agreement, Error, Height, NodeIndex, Time};
 use rand::Rng;
 
@@ -216,7 +216,11 @@ impl LedgerNode {
                 self.sessions.insert(connection, Session::new(connection, nonce));
                 context.send_payload(connection, Side::Server, Payload::Accept(nonce));
             }
-            (Payload::Request(request), Some(session)) => {
+            (Payload::Request(mut request), Some(session)) => {
+                if let Some(id) = context.corrupt_request(connection, &mut request) {
+                    let cancel = LedgerRequest::Cancel { id };
+                    session.handle_request(now, self.sequencer.get_view(), cancel, 0);
+                }
                 session.handle_request(now, self.sequencer.get_view(), request, 100);
                 while let Some(command) = session.poll_command() {
                     self.sequencer.handle_command(now, command);

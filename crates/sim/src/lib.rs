@@ -14,6 +14,7 @@ mod liveness;
 mod network;
 mod program;
 mod replica_connections;
+mod routes;
 mod run;
 mod suite;
 mod workload;

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use leasehold_consensus::Role;
 use leasehold_protocol::{Height, StateHash, Time};
 
+use crate::checker::LedgerSample;
 use crate::cluster::{CLIENTS, PROCESS_COUNT, VOTERS};
 use crate::context::{Context, Counters, Phase};
 use crate::faults::{FAULTS, Faults};
 use crate::liveness::{
     describe_missing_recovery, describe_unfinished_drain, describe_unfinished_work,
 };
-use crate::world::World;
+use crate::world::{Program, World};
 
 pub const FAULT_PHASE_BLOCKS: Height = Height(150);
 /// Covers an election, the expiry of a lease, and the longest backoff from a standby.
@@ -96,41 +96,45 @@ impl Run {
         }
     }
 
-    /// A slow link and a dropped connection are no path fault, and congestion is no outage.
+    /// A slow link and a dropped connection are no path fault. No fault of a client, or of the path
+    /// to one, excuses a late final checkpoint.
     fn record_path_faults(&mut self) {
-        let World { context, processes, .. } = &mut self.world;
-        let (network, height) = (&context.network, context.checker.get_height());
-        let executors = context.cluster.executors.clone();
-        let faults = context.checker.failovers.faults.iter();
-        let present = faults.filter(|fault| fault.end_time + MAX_STEP >= context.now);
-        for &executor in present.flat_map(|fault| &fault.executors) {
-            context.checker.revokes.record_disturbance(executor, height);
-        }
-        for (client, executor) in executors.flat_map(|it| CLIENTS.map(move |client| (client, it))) {
-            let ends = [client, executor];
-            let is_cut = !network.are_connected(client, executor)
-                || ends.iter().any(|&index| !processes[index].is_running());
-            let is_delayed = network.congestion_fault_counts[client] > 0
-                || ends.iter().any(|&index| network.delay_fault_counts[index] > 0);
-            if is_cut || is_delayed {
-                context.checker.revokes.record_path_fault(client, executor);
+        for executor in self.world.context.cluster.executors.clone() {
+            let can_reach_ledger = self.world.can_reach_ledger(executor);
+            let World { context, processes, .. } = &mut self.world;
+            let height = context.checker.get_height();
+            let has_backlog = context.has_ledger_backlog(executor);
+            let (network, revokes) = (&context.network, &mut context.checker.revokes);
+            if !processes[executor].is_running()
+                || !can_reach_ledger
+                || network.delay_fault_counts[executor] > 0
+            {
+                revokes.record_outage(executor, height);
             }
-            let cannot_commit = network.credit_fault_counts[executor] > 0
-                || VOTERS.into_iter().any(|voter| !network.are_connected(executor, voter));
-            if is_cut || cannot_commit || network.delay_fault_counts[executor] > 0 {
-                context.checker.revokes.record_outage(executor, height);
+            let node = processes[executor].get_executor();
+            revokes.record_lease(executor, node.and_then(|node| node.engine.get_lease_id()));
+            if has_backlog {
+                revokes.record_backlog(executor, height);
+            }
+            if network.credit_fault_counts[executor] > 0 {
+                revokes.record_overload(executor, height);
+            }
+            for client in CLIENTS {
+                let is_impaired = |index: usize| {
+                    !processes[index].is_running() || network.delay_fault_counts[index] > 0
+                };
+                if !network.are_connected(client, executor)
+                    || network.congestion_fault_counts[client] > 0
+                    || [client, executor].into_iter().any(is_impaired)
+                {
+                    revokes.record_path_fault(client, executor, height);
+                }
             }
         }
     }
 
     fn is_ledger_available(&self) -> bool {
-        let is_ready = |index: &usize| {
-            let process = &self.world.processes[*index];
-            let node = process.get_ledger().filter(|_| process.is_running());
-            (node.filter(|node| !node.may_be_diverged()))
-                .is_some_and(|node| node.consensus.get_status().role != Role::Recovering)
-        };
-        let ready: Vec<_> = VOTERS.filter(is_ready).collect();
+        let ready: Vec<_> = VOTERS.filter(|&voter| self.world.is_voter_ready(voter)).collect();
         let network = &self.world.context.network;
         let are_connected = |a: usize, b: usize| network.are_connected(ready[a], ready[b]);
         (0..ready.len()).any(|a| {
@@ -140,38 +144,40 @@ impl Run {
         })
     }
 
-    /// Whether the winner of the latest election still leads.
-    fn has_leader(&self) -> bool {
-        self.world.context.checker.get_latest_leader().is_some_and(|(index, term)| {
-            let process = &self.world.processes[index];
-            let node = process.get_ledger().filter(|_| process.is_running());
-            node.is_some_and(|node| node.sequencer.get_view().leading_term == Some(term))
-        })
+    /// Advances the deadlines of P4.
+    fn check_locked_time(&mut self, sample: LedgerSample) {
+        let world = &self.world;
+        let is_responsive =
+            |index: usize| world.processes[index].is_running() && world.can_reach_ledger(index);
+        let executors = world.context.cluster.executors.clone().filter(|&it| is_responsive(it));
+        let responsive_leases: Vec<_> = executors
+            .filter_map(|index| world.processes[index].get_executor()?.engine.get_lease_id())
+            .collect();
+        let mut writers = Vec::new();
+        for client in CLIENTS {
+            if let Program::Client(node) = &world.processes[client].program {
+                writers.extend(node.workload.iterate_writers(is_responsive(client)));
+            }
+        }
+        let Context { checker, counters, network, .. } = &mut self.world.context;
+        checker.check_silent_leases(sample, &responsive_leases, counters);
+        checker.check_unreachable_delegations(sample, &writers, |client, executor| {
+            network.are_connected(client, executor)
+        });
     }
 
     fn check_deadlines(&mut self) {
-        let (is_available, is_electing) = (self.is_ledger_available(), !self.has_leader());
-        let context = &mut self.world.context;
+        let (is_available, context) = (self.is_ledger_available(), &self.world.context);
         let elapsed = context.now - std::mem::replace(&mut self.sample_time, context.now);
         let was_available = std::mem::replace(&mut self.was_available, is_available);
-        let available_time = if was_available && is_available { elapsed } else { Duration::ZERO };
-        let get_responsive_lease = |index: usize| {
-            let process = &self.world.processes[index];
-
-            let reaches_ledger =
-                VOTERS.into_iter().any(|it| context.network.are_connected(index, it));
-            process
-                .get_executor()?
-                .engine
-                .get_lease_id()
-                .filter(|_| process.is_running() && reaches_ledger)
-        };
-        let responsive_leases: Vec<_> =
-            context.cluster.executors.clone().filter_map(get_responsive_lease).collect();
-        let Context { checker, counters, .. } = context;
-        checker.check_silent_leases(available_time, &responsive_leases, is_electing, counters);
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
+        self.check_locked_time(LedgerSample {
+            available_time: if was_available && is_available { elapsed } else { Duration::ZERO },
+            has_advanced,
+            election_count: context.checker.get_election_count(),
+            is_electing: self.world.find_current_leader().is_none(),
+        });
         let is_stalled = is_available && !has_advanced && !self.faults.is_ledger_degraded();
         self.stall = if is_stalled { self.stall + elapsed } else { Duration::ZERO };
         assert!(self.stall < MAX_STALL, "liveness: a connected quorum commits no block");

@@ -6,17 +6,22 @@ use leasehold_protocol::{
 };
 
 use super::{Checker, find_delegation};
+use crate::context::Counters;
 
 impl Checker {
     /// Returns the transactions of `block` that succeeded. A commit has only its accepted checkpoints.
-    pub(super) fn decode_transactions(&self, block: &BlockRecord) -> Vec<(Body, Effect)> {
+    pub(super) fn decode_transactions(
+        &mut self,
+        block: &BlockRecord,
+        counters: &mut Counters,
+    ) -> Vec<(Body, Effect)> {
         let transactions = block.transactions.iter().zip(block.effects.get_transactions());
         let decoded = transactions.filter_map(|(record, included)| {
             let effect = included.receipt.result.clone().ok()?;
             let signed = SignedTransaction::decode(record.encoding.clone());
             let mut body = signed.expect("an included transaction decodes").transaction.body;
             if let Body::Commit(commit) = &mut body {
-                self.check_commit(commit, &effect);
+                self.check_commit(commit, &effect, counters);
             }
             Some((body, effect))
         });
@@ -24,21 +29,37 @@ impl Checker {
     }
 
     /// Removes the refused checkpoints.
-    fn check_commit(&self, commit: &mut Commit, effect: &Effect) {
+    fn check_commit(&mut self, commit: &mut Commit, effect: &Effect, counters: &mut Counters) {
         let failures = if let Effect::Batch { failures } = effect { &failures[..] } else { &[] };
-        for (number, error) in failures {
-            assert!(
-                matches!(error, Error::StaleDelegation(_)) || self.has_left_lease(*number, commit),
-                "checkpoints: the ledger refuses one of delegation {number}: {error}"
-            );
+        for checkpoint in &commit.checkpoints {
+            let (number, is_corrupt) =
+                (checkpoint.delegation, self.refusals.is_corrupt(checkpoint));
+            let has_left_lease = self.has_left_lease(number, commit);
+            match failures.iter().find(|failure| failure.0 == number) {
+                Some((_, Error::StaleDelegation(_))) => {}
+                Some(_) if has_left_lease => {}
+                Some((_, error)) => {
+                    assert!(
+                        is_corrupt,
+                        "checkpoints: the ledger refuses one of delegation {number}: {error}"
+                    );
+                    self.refusals.record_refusal(number, self.get_height());
+                    *counters.entry("ledger.refused_checkpoint").or_default() += 1;
+                }
+                None => {
+                    assert!(
+                        !is_corrupt,
+                        "checkpoints: the ledger accepts a wrong checksum of delegation {number}"
+                    );
+                    assert!(
+                        !has_left_lease,
+                        "P6: the ledger accepts a checkpoint of delegation {number} from an earlier term"
+                    );
+                    self.refusals.record_acceptance(number);
+                }
+            }
         }
         commit.checkpoints.retain(|it| failures.iter().all(|(number, _)| *number != it.delegation));
-        for number in commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation) {
-            assert!(
-                !self.has_left_lease(number, commit),
-                "P6: the ledger accepts a checkpoint of delegation {number} from an earlier term"
-            );
-        }
     }
 
     /// Whether another lease has served the delegation since `commit` was made.

@@ -20,8 +20,9 @@ pub struct ExecutorFault {
     pub executors: Vec<ProcessIndex>,
     pub start_time: Time,
     pub end_time: Time,
-    /// It delays each message at random. An executor whose pings it spares looks healthy to itself,
-    /// and cannot know that later renewals will be delayed, so it amounts to several faults.
+    /// It can cost its executors their leases.
+    pub is_failure: bool,
+    /// It delays each message at random, so an executor can look healthy and fail later.
     pub is_intermittent: bool,
 }
 
@@ -62,27 +63,30 @@ impl FailoverHistory {
         );
     }
 
-    /// `info` has just reverted, because its lease expired.
-    fn check_single_failure(&self, info: &DelegationInfo) {
+    /// `info` has just reverted, because its lease expired. If its executor removed a healthy partner,
+    /// it must have been healthy too, and have failed later.
+    fn check_partner_removal(&self, info: &DelegationInfo) {
         let (number, failed) = (info.assignment.number, parse_executor_name(&info.executor));
         let Some(Protection { group, executors }) = self.protections.get(&number) else { return };
         let Some(&(request_time, _)) = self.request_times.get(&(failed, group.id, group.epoch))
         else {
             return;
         };
-        let faults: Vec<_> = (self.faults.iter())
-            .filter(|fault| fault.end_time > request_time - FAULT_EFFECT_DURATION)
-            .filter(|fault| executors.iter().any(|it| fault.executors.contains(it)))
-            .collect();
-        if let [fault] = faults[..] {
-            assert!(
-                fault.start_time > request_time
-                    || fault.is_intermittent
-                    || executors.iter().all(|it| fault.executors.contains(it)),
-                "P6: delegation {number} reverts after a single fault of executor {failed}, which \
-                 removed its healthy partner from {group:?}"
-            );
-        }
+        let is_cause = |fault: &ExecutorFault| {
+            let is_partner_fault = fault.start_time <= request_time
+                && fault.end_time > request_time - FAULT_EFFECT_DURATION
+                && executors.iter().any(|it| *it != failed && fault.executors.contains(it));
+            let is_later_failure = fault.is_failure
+                && fault.executors.contains(&failed)
+                && (fault.start_time > request_time
+                    || (fault.is_intermittent && fault.end_time > request_time));
+            is_partner_fault || is_later_failure
+        };
+        assert!(
+            self.faults.iter().any(is_cause),
+            "P6: delegation {number} reverts after faulty executor {failed} removed its healthy \
+             partner from {group:?}"
+        );
     }
 }
 
@@ -96,7 +100,7 @@ impl Checker {
                 self.failovers.protections.insert(number, Protection { group, executors });
             } else if info.end.as_ref().is_some_and(|end| end.reason == EndReason::LeaseExpired) {
                 self.check_standby_has_expired(number);
-                self.failovers.check_single_failure(info);
+                self.failovers.check_partner_removal(info);
             }
         }
     }

@@ -11,23 +11,16 @@ use leasehold_protocol::{
 };
 
 use super::Checker;
+use super::deadline::{Deadline, LedgerSample};
 use crate::cluster::{ProcessIndex, get_executor_name};
 use crate::context::Counters;
 
-const MAX_REVERT_TIME: Duration = Duration::from_secs(15);
-/// P4 covers one election. Each further one adds its 3 s.
-const EXTRA_ELECTION_TIME: Duration = Duration::from_secs(3);
 /// The registration of a process that has died can still be included for this many blocks.
 const REGISTER_VALIDITY_BLOCKS: u64 = 10;
 /// Indexed by the whole seconds that a silence had left. A sweep shows a shrinking margin in these
 /// long before a run fails.
 const MARGIN_COUNTERS: [&str; 4] =
     ["p4_margin.0_to_1_s", "p4_margin.1_to_2_s", "p4_margin.2_to_3_s", "p4_margin.3_to_4_s"];
-
-fn compute_silence_limit(won_count: usize, is_electing: bool) -> Duration {
-    let extra_count = (won_count + usize::from(is_electing)).saturating_sub(1);
-    MAX_REVERT_TIME + EXTRA_ELECTION_TIME * extra_count as u32
-}
 
 /// `transactions` are those of the block after `parent`.
 pub(super) fn count_timed_expiries(
@@ -47,9 +40,7 @@ pub(super) fn count_timed_expiries(
 }
 
 struct Silence {
-    /// Excludes the time without three connected, recovered voters.
-    duration: Duration,
-    initial_election_count: usize,
+    deadline: Deadline,
     /// The least time that was left until the limit.
     min_margin: Duration,
 }
@@ -158,18 +149,19 @@ impl Checker {
         );
     }
 
-    /// Advances the P4 deadline of each live lease that no responsive executor holds.
-    /// While `is_electing`, the election that has no winner yet counts too.
+    /// Advances the P4 deadline of each live lease that no responsive executor holds, and of each
+    /// ended one whose records are still reserved.
     pub fn check_silent_leases(
         &mut self,
-        available_time: Duration,
+        sample: LedgerSample,
         responsive: &[LeaseId],
-        is_electing: bool,
         counters: &mut Counters,
     ) {
-        let election_count = self.get_election_count();
         let leases = self.get_state().iterate_leases().map(|lease| lease.info.id);
-        let silent: Vec<_> = leases.filter(|lease| !responsive.contains(lease)).collect();
+        let reserved = self.leases.reserved_delegations.iter();
+        let reserved = reserved.filter_map(|&it| Some(self.find_delegation(it)?.assignment.lease));
+        let silent: BTreeSet<_> =
+            leases.filter(|lease| !responsive.contains(lease)).chain(reserved).collect();
         for (_, silence) in self.leases.silences.extract_if(.., |lease, _| !silent.contains(lease))
         {
             if let Some(name) = MARGIN_COUNTERS.get(silence.min_margin.as_secs() as usize) {
@@ -177,21 +169,13 @@ impl Checker {
             }
         }
         for lease in silent {
-            let new = Silence {
-                duration: Duration::ZERO,
-                initial_election_count: election_count,
-                min_margin: MAX_REVERT_TIME,
+            let new = Silence { deadline: Deadline::new(sample), min_margin: Duration::MAX };
+            let Silence { deadline, min_margin } = self.leases.silences.entry(lease).or_insert(new);
+            let Some(margin) = deadline.advance_time(sample) else {
+                let elapsed = deadline.elapsed;
+                panic!("P4: lease {lease} locks records {elapsed:?} after its executor stopped");
             };
-            let silence = self.leases.silences.entry(lease).or_insert(new);
-            silence.duration += available_time;
-            let won_count = election_count - silence.initial_election_count;
-            let limit = compute_silence_limit(won_count, is_electing);
-            silence.min_margin = silence.min_margin.min(limit.saturating_sub(silence.duration));
-            assert!(
-                silence.duration <= limit,
-                "P4: lease {lease} is live {:?} after its executor stopped",
-                silence.duration
-            );
+            *min_margin = margin.min(*min_margin);
         }
     }
 
@@ -221,18 +205,5 @@ impl Checker {
 
     pub fn list_active_delegations(&self) -> &BTreeSet<DelegationNumber> {
         &self.leases.active_delegations
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn extends_the_limit_only_for_an_election_after_the_first() {
-        let cases = [(0, true, 15), (1, false, 15), (1, true, 18), (2, false, 18)];
-        for (won_count, is_electing, limit_s) in cases {
-            assert_eq!(compute_silence_limit(won_count, is_electing).as_secs(), limit_s);
-        }
     }
 }

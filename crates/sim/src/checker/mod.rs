@@ -2,6 +2,7 @@
 //! starts with the name of the property.
 
 mod commits;
+mod deadline;
 mod failovers;
 mod fees;
 mod keys;
@@ -9,6 +10,7 @@ mod leases;
 mod log;
 mod model;
 mod placement;
+mod refusals;
 mod reservations;
 mod revokes;
 mod rollbacks;
@@ -16,10 +18,12 @@ mod scratch;
 mod snapshots;
 mod standbys;
 mod timers;
+mod unreachable;
 mod watches;
 
 use std::sync::Arc;
 
+pub use deadline::LedgerSample;
 pub use failovers::ExecutorFault;
 pub use fees::{FEE_AMOUNT, Fee};
 use leasehold_ledger_core::{BlockRecord, View};
@@ -31,6 +35,7 @@ use leasehold_protocol::{
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
 pub use rollbacks::has_snapshot;
 pub use scratch::{Scratch, get_scratch_prefix};
+pub use unreachable::WriterState;
 
 use crate::context::Counters;
 
@@ -41,7 +46,9 @@ pub struct Checker {
     blocks: Vec<Arc<BlockRecord>>,
     log: log::LogHistory,
     leases: leases::LeaseHistory,
+    pub refusals: refusals::RefusalHistory,
     pub revokes: revokes::RevokeHistory,
+    unreachable: unreachable::UnreachableHistory,
     outputs: standbys::OutputHistory,
     pub failovers: failovers::FailoverHistory,
     pub timers: timers::TimerHistory,
@@ -64,7 +71,9 @@ impl Checker {
             blocks: Vec::new(),
             log: Default::default(),
             leases: Default::default(),
+            refusals: Default::default(),
             revokes: Default::default(),
+            unreachable: Default::default(),
             outputs: Default::default(),
             failovers: Default::default(),
             timers: Default::default(),
@@ -105,7 +114,7 @@ impl Checker {
             );
             let active = self.list_active_delegations().iter();
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
-            let transactions = self.decode_transactions(&block);
+            let transactions = self.decode_transactions(&block, counters);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.check_failovers(&infos);
             self.timers.check_block(&block);

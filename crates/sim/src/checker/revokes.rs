@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_client_core::HandleId;
-use leasehold_protocol::{Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height};
+use leasehold_protocol::{
+    Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId,
+};
 
 use super::Checker;
 use crate::cluster::{ProcessIndex, parse_executor_name};
@@ -11,13 +13,14 @@ use crate::context::Counters;
 
 /// The executor decides on a revoke at most this many blocks after the height that it names.
 const DECISION_BLOCKS: u64 = 1;
-/// A fault can cause a revoke for this many blocks: the client's backoff, and the report's lifetime.
-const REPORT_BLOCKS: u64 = 45;
-
+/// A healthy executor's revoke commits at most this many blocks after its decision.
+const INCLUSION_BLOCKS: u64 = 3;
+/// Covers a connection attempt that times out, and the longest backoff before the next one.
+const RECONNECT_BLOCKS: u64 = 20;
 /// A healthy executor needs at most this many blocks for a final checkpoint.
 const HAND_BACK_BLOCKS: u64 = 10;
 
-/// A writer that its executor has served since `height`, with a working path ever since.
+/// A writer that its executor has served since `height`, or must have.
 struct ServedWriter {
     delegation: DelegationNumber,
     executor: ProcessIndex,
@@ -29,11 +32,14 @@ pub struct RevokeHistory {
     /// The origins of the delegations that an application revoked.
     explicit_origins: BTreeSet<DelegationNumber>,
     writers: BTreeMap<(ProcessIndex, HandleId), ServedWriter>,
-    /// The last height at which each executor was unreachable on a new connection, or could not
-    /// send a final checkpoint.
+    /// The last height at which a fault could delay what each executor sends to the ledger.
     outage_heights: BTreeMap<ProcessIndex, Height>,
-    /// The last height at which a fault could delay each executor's final checkpoints.
-    disturbance_heights: BTreeMap<ProcessIndex, Height>,
+    /// A restarted executor has lost what its earlier lease had.
+    held_leases: BTreeMap<ProcessIndex, Option<LeaseId>>,
+    /// The heights at which bytes waited on each executor's link to the ledger.
+    backlog_heights: BTreeSet<(ProcessIndex, Height)>,
+    /// The last height at which each executor got no credit, as from an overloaded ledger.
+    overload_heights: BTreeMap<ProcessIndex, Height>,
 }
 
 impl RevokeHistory {
@@ -50,12 +56,43 @@ impl RevokeHistory {
     }
 
     /// The path between `client` and `executor` may be silent for longer than a writer is awaited.
-    pub fn record_path_fault(&mut self, client: ProcessIndex, executor: ProcessIndex) {
-        self.writers.retain(|key, writer| (key.0, writer.executor) != (client, executor));
+    pub fn record_path_fault(
+        &mut self,
+        client: ProcessIndex,
+        executor: ProcessIndex,
+        height: Height,
+    ) {
+        for (key, writer) in &mut self.writers {
+            if (key.0, writer.executor) == (client, executor) {
+                writer.height = height + RECONNECT_BLOCKS;
+            }
+        }
     }
 
-    pub fn record_disturbance(&mut self, executor: ProcessIndex, height: Height) {
-        self.disturbance_heights.insert(executor, height);
+    fn has_outage_since(&self, executor: ProcessIndex, height: Height) -> bool {
+        self.outage_heights.get(&executor).is_some_and(|&last| last >= height)
+    }
+
+    pub fn record_lease(&mut self, executor: ProcessIndex, lease: Option<LeaseId>) {
+        self.held_leases.insert(executor, lease);
+    }
+
+    pub fn record_backlog(&mut self, executor: ProcessIndex, height: Height) {
+        self.backlog_heights.insert((executor, height));
+    }
+
+    fn count_backlog_blocks(&self, executor: ProcessIndex, start_height: Height) -> u64 {
+        self.backlog_heights.range((executor, start_height)..(executor + 1, Height::ZERO)).count()
+            as u64
+    }
+
+    /// Whether a fault or a backlog has delayed the executor's messages to the ledger at all.
+    fn has_delay_since(&self, executor: ProcessIndex, height: Height) -> bool {
+        self.has_outage_since(executor, height) || self.count_backlog_blocks(executor, height) > 0
+    }
+
+    pub fn record_overload(&mut self, executor: ProcessIndex, height: Height) {
+        self.overload_heights.insert(executor, height);
     }
 
     pub fn record_outage(&mut self, executor: ProcessIndex, height: Height) {
@@ -77,24 +114,61 @@ impl Checker {
         self.revokes.writers.insert((client, handle), writer);
     }
 
-    /// An executor without a fault returns a revoked delegation before the ledger reverts it, also
-    /// one that learned of the revoke from its promotion.
+    /// A revoke reverts a delegation only if its executor has failed, together with an attached standby,
+    /// or if the ledger or a saturated link could not take the final checkpoint in time.
     fn check_hand_back(&self, info: &DelegationInfo) {
         if !info.end.as_ref().is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
         {
             return;
         }
-        let start_height = self.get_height().saturating_sub(HAND_BACK_BLOCKS);
-        let earlier =
-            super::find_delegation(self.get_state_at(start_height), info.assignment.number);
-        let executor = parse_executor_name(&info.executor);
-        let disturbance_height = self.revokes.disturbance_heights.get(&executor);
+        let number = info.assignment.number;
+        let revoke_height = info.revoke_height.expect("a revoke has reverted the delegation");
+        let revoked = super::find_delegation(self.get_state_at(revoke_height), number)
+            .expect("the delegation existed at its revoke");
+        let is_blocked = |name: &String| {
+            let (executor, revokes) = (parse_executor_name(name), &self.revokes);
+            revokes.overload_heights.get(&executor).is_some_and(|&last| last >= revoke_height)
+                || revokes.count_backlog_blocks(executor, revoke_height) >= HAND_BACK_BLOCKS
+        };
+        if self.refusals.has_refusal_since(number, revoke_height)
+            || [&revoked.executor, &info.executor].into_iter().any(is_blocked)
+        {
+            return;
+        }
+        let has_failed = |name: &String, lease: LeaseId| {
+            let executor = parse_executor_name(name);
+            self.revokes.has_outage_since(executor, revoke_height)
+                || self.revokes.held_leases.get(&executor) != Some(&Some(lease))
+        };
         assert!(
-            earlier.is_none_or(|earlier| earlier.assignment.lease != info.assignment.lease)
-                || disturbance_height
-                    .is_some_and(|&height| height + HAND_BACK_BLOCKS >= start_height),
-            "P5: healthy executor {executor} does not return revoked delegation {}",
-            info.assignment.number
+            has_failed(&revoked.executor, revoked.assignment.lease)
+                || has_failed(&info.executor, info.assignment.lease),
+            "P5: healthy {} does not return revoked delegation {number}",
+            revoked.executor
+        );
+        if let (Some(standby), Some(lease)) =
+            (&revoked.standby, revoked.group.and_then(|it| it.standby))
+        {
+            assert!(
+                has_failed(standby, lease)
+                    && has_failed(&revoked.executor, revoked.assignment.lease),
+                "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
+                revoked.executor
+            );
+        }
+    }
+
+    /// A healthy executor revokes a delegation whose checkpoints the ledger keeps refusing.
+    fn check_refusal_response(&self, info: &DelegationInfo) {
+        let number = info.assignment.number;
+        let Some(height) = self.refusals.find_threshold_height(number) else { return };
+        let start_height = self.get_height().saturating_sub(HAND_BACK_BLOCKS);
+        assert!(
+            info.revoke_height.is_some()
+                || start_height <= height
+                || !self.refusals.has_refusal_since(number, self.get_height())
+                || self.revokes.has_delay_since(parse_executor_name(&info.executor), height),
+            "P4: delegation {number} is not revoked after its refusals at height {height}"
         );
     }
 
@@ -105,41 +179,39 @@ impl Checker {
         transactions: &[(Body, Effect)],
         counters: &mut Counters,
     ) {
-        let RevokeHistory { explicit_origins, writers, outage_heights, .. } = &self.revokes;
+        let RevokeHistory { explicit_origins, writers, .. } = &self.revokes;
         for info in infos {
-            let number = info.assignment.number;
+            let (number, height) = (info.assignment.number, self.get_height());
             self.check_hand_back(info);
-            let Some(revoke_height) =
-                info.revoke_height.filter(|_| !explicit_origins.contains(&info.assignment.origin))
-            else {
-                continue;
-            };
-            if revoke_height == self.get_height() {
-                *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
-                let decision_height = find_decision_height(info, transactions)
-                    .expect("an executor's revoke started the revocation");
-                let served = writers.iter().find(|(_, writer)| {
-                    (writer.delegation, writer.executor)
-                        == (number, parse_executor_name(&info.executor))
-                        && writer.height + DECISION_BLOCKS < decision_height
-                });
-                assert!(
-                    served.is_none(),
-                    "P5: delegation {number} is revoked although writer {:?} can reach its executor",
-                    served.map(|(key, _)| key)
-                );
-            }
-            if info
-                .end
-                .as_ref()
-                .is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
+            self.check_refusal_response(info);
+            if info.revoke_height != Some(height)
+                || explicit_origins.contains(&info.assignment.origin)
             {
-                let outage_height = outage_heights.get(&parse_executor_name(&info.executor));
-                assert!(
-                    outage_height.is_some_and(|&height| revoke_height <= height + REPORT_BLOCKS),
-                    "P5: a degraded client link reverts delegation {number} of a reachable executor"
-                );
+                continue;
             }
+            let mut decision_height = find_decision_height(info, transactions)
+                .expect("an executor's revoke started the revocation");
+            if self
+                .refusals
+                .is_revoke_justified(number, decision_height.saturating_sub(DECISION_BLOCKS))
+            {
+                *counters.entry("delegation.revoked_after_refusals").or_default() += 1;
+                continue;
+            }
+            *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
+            let executor = parse_executor_name(&info.executor);
+            if !self.revokes.has_delay_since(executor, decision_height) {
+                decision_height = decision_height.max(height.saturating_sub(INCLUSION_BLOCKS));
+            }
+            let served = writers.iter().find(|(_, writer)| {
+                (writer.delegation, writer.executor) == (number, executor)
+                    && writer.height + DECISION_BLOCKS < decision_height
+            });
+            assert!(
+                served.is_none(),
+                "P5: delegation {number} is revoked although writer {:?} can reach its executor",
+                served.map(|(key, _)| key)
+            );
         }
     }
 }

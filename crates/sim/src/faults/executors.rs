@@ -39,6 +39,13 @@ impl Faults {
         }
     }
 
+    /// P5 covers an executor with blocked links while it has a route to the leader.
+    pub(super) fn mark_link_fault(&mut self, index: ProcessIndex) {
+        if EXECUTORS.contains(&index) {
+            self.add_undo(Undo::EndLinkFault(index));
+        }
+    }
+
     /// Drops everything to one executor, or everything from it, often until its lease has expired.
     pub(super) fn cut_executor_one_way(&mut self, world: &mut World) -> Option<()> {
         let index = self.pick_executor(world)?;
@@ -55,7 +62,7 @@ impl Faults {
     /// Blocks each direction of each of an executor's links with a probability of one third.
     pub(super) fn cut_executor_partially(&mut self, world: &mut World) -> Option<()> {
         let index = self.pick_executor(world)?;
-        self.mark_executor(index);
+        self.mark_link_fault(index);
         for (from, to) in (0..PROCESS_COUNT).flat_map(|other| [(index, other), (other, index)]) {
             if world.context.rng.random_ratio(1, 3) {
                 self.block_link(from, to, world);

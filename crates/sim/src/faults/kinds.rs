@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use leasehold_protocol::Height;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -16,9 +15,8 @@ use crate::world::World;
 
 const MIN_DROP_INTERVAL: Duration = Duration::from_secs(3);
 
-/// An executor is still healthy after one such pause, counting the harness's own granularity.
-const MAX_HEALTHY_PAUSE: Duration = Duration::from_millis(2_800);
-const PAUSE_RECOVERY_BLOCKS: Height = Height(15);
+/// Two pauses count as one if the time between them is too short for a renewal.
+const MIN_PAUSE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
@@ -50,6 +48,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     }),
     ("fault.executor_credit_loss", Faults::drop_credits),
     ("fault.executor_out_of_memory", Faults::fail_compilations),
+    ("fault.executor_corrupt_checkpoints", Faults::corrupt_checkpoints),
     ("fault.executor_drain", Faults::drain_executor),
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
     ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
@@ -104,12 +103,9 @@ impl Faults {
     pub(super) fn pause(&mut self, index: ProcessIndex, world: &mut World) -> Option<()> {
         world.context.write_trace(index, format_args!("pause"));
         world.pause_process(index);
-        let height = world.context.checker.get_height();
-        let is_repeated = (self.pause_heights.insert(index, height))
-            .is_some_and(|previous| height < previous + PAUSE_RECOVERY_BLOCKS.0);
-        if is_repeated || self.end_time - world.context.now > MAX_HEALTHY_PAUSE {
-            self.mark_executor(index);
-        }
+        let now = world.context.now;
+        let previous = self.pauses.get(&index).filter(|it| now < it.end + MIN_PAUSE_INTERVAL);
+        self.pauses.insert(index, previous.map_or(now, |it| it.start)..now);
         self.add_undo(Undo::Resume(index))
     }
 
@@ -143,7 +139,7 @@ impl Faults {
             let [from, to] = [(); 2].map(|()| draw_element(&mut world.context.rng, &processes));
             self.targets.extend([from, to]);
             if VOTERS.contains(&from.min(to)) {
-                self.mark_executor(from.max(to));
+                self.mark_link_fault(from.max(to));
             }
             self.block_link(from, to, world);
         }

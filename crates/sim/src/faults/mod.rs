@@ -1,25 +1,31 @@
 //! Draws faults within the fault model, and ends them.
 
+mod corruption;
 mod executors;
 mod kinds;
 mod ledger;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+pub use corruption::Corruptions;
 pub use kinds::FAULTS;
 use kinds::StartFault;
 use leasehold_consensus::LogIndex;
-use leasehold_protocol::{Height, Time};
+use leasehold_protocol::Time;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::bandwidth::LinkId;
 use crate::checker::ExecutorFault;
-use crate::cluster::{PROCESS_COUNT, ProcessIndex, VOTERS};
+use crate::cluster::{EXECUTORS, PROCESS_COUNT, ProcessIndex, VOTERS};
 use crate::context::{NORMAL_DISK_LATENCY, Phase};
 use crate::ledger_node::Disk;
 use crate::world::World;
+
+/// An executor is healthy after a shorter pause.
+const MIN_FAULTY_PAUSE: Duration = Duration::from_secs(3);
 
 enum Undo {
     Start(ProcessIndex),
@@ -34,6 +40,8 @@ enum Undo {
     AllowDrop(ProcessIndex),
     RestoreBandwidth([LinkId; 2]),
     EndExecutorFault(ProcessIndex),
+    /// The executor is healthy whenever it has a route to the leader.
+    EndLinkFault(ProcessIndex),
     /// The second step of a fault: this voter loses its disk, and can reach only the listed ones.
     LoseDiskBeside(ProcessIndex, Vec<ProcessIndex>),
 }
@@ -48,7 +56,8 @@ pub struct Faults {
     end_time: Time,
     /// The executors that the fault that is being started targets.
     targets: Vec<ProcessIndex>,
-    pause_heights: BTreeMap<ProcessIndex, Height>,
+    /// Each process's last pause, as far as it has lasted.
+    pauses: BTreeMap<ProcessIndex, Range<Time>>,
     disk_copies: BTreeMap<ProcessIndex, Disk>,
     /// The commit index when each voter that has not caught up lost its disk.
     lost_disks: BTreeMap<ProcessIndex, LogIndex>,
@@ -72,7 +81,7 @@ impl Faults {
             undos: Vec::new(),
             end_time: Time::ZERO,
             targets: Vec::new(),
-            pause_heights: BTreeMap::new(),
+            pauses: BTreeMap::new(),
             disk_copies: BTreeMap::new(),
             lost_disks: BTreeMap::new(),
         }
@@ -100,12 +109,16 @@ impl Faults {
         let (name, start) = *self.enabled.choose(&mut context.rng).expect("a fault is enabled");
         let duration = self.end_time - context.now;
         context.write_trace(PROCESS_COUNT, format_args!("{name} for {duration:?}"));
+        let undo_count = self.undos.len();
         if start(self, world).is_some() {
             world.context.increment_counter(name);
             let (executors, start_time) = (self.targets.clone(), world.context.now);
-            let is_intermittent = name == "fault.connection_delay";
+            let is_failure = (self.undos[undo_count..].iter()).any(|(_, undo)| {
+                matches!(undo, Undo::EndExecutorFault(_) | Undo::EndLinkFault(_) | Undo::Resume(_))
+            });
+            let (end_time, is_intermittent) = (self.end_time, name == "fault.connection_delay");
             let fault =
-                ExecutorFault { executors, start_time, end_time: self.end_time, is_intermittent };
+                ExecutorFault { executors, start_time, end_time, is_failure, is_intermittent };
             world.context.checker.failovers.faults.push(fault);
         }
         self.targets.clear();
@@ -125,9 +138,20 @@ impl Faults {
             })
         });
         for (_, undo) in &self.undos {
-            if let Undo::EndExecutorFault(executor) = undo {
-                checker.record_executor_fault(*executor);
-            }
+            let executor = match *undo {
+                Undo::EndExecutorFault(executor) => executor,
+                Undo::EndLinkFault(executor) if !world.can_reach_ledger(executor) => executor,
+                Undo::Resume(index) if EXECUTORS.contains(&index) => {
+                    let pause = self.pauses.get_mut(&index).expect("the pause was recorded");
+                    pause.end = world.context.now;
+                    if pause.end - pause.start < MIN_FAULTY_PAUSE {
+                        continue;
+                    }
+                    index
+                }
+                _ => continue,
+            };
+            world.context.checker.record_executor_fault(executor);
         }
         while let Some(position) = self.undos.iter().position(|(end_time, _)| *end_time <= time) {
             let (_, undo) = self.undos.remove(position);
@@ -156,7 +180,7 @@ impl Faults {
             Undo::RestoreMemory(index) => context.memory_fault_counts[index] -= 1,
             Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
             Undo::EndCongestion(index) => context.network.congestion_fault_counts[index] -= 1,
-            Undo::EndExecutorFault(_) | Undo::AllowDrop(_) => {}
+            Undo::EndExecutorFault(_) | Undo::EndLinkFault(_) | Undo::AllowDrop(_) => {}
             Undo::LoseDiskBeside(index, mut side) if context.phase == Phase::Faults => {
                 self.end_time = context.now + context.draw_duration(0..300_000);
                 let has_copy = context.rng.random();

@@ -21,7 +21,7 @@ use super::payments::{Admission, draw_admission, draw_credit};
 use super::programs::draw_call;
 use super::scratch::{declare_scratch, draw_scratch, draw_unit_change};
 use super::{Match, Request, Workload, create_delegate, draw_transfer};
-use crate::checker::{MARKS_BYTES, TransferId};
+use crate::checker::{MARKS_BYTES, TransferId, WriterState};
 use crate::cluster::draw_element;
 use crate::context::{Context, Phase};
 use crate::genesis::{ACCOUNT_COUNT, CHAIN_ID, get_balance_key, get_item_key, get_key};
@@ -48,6 +48,7 @@ pub struct Handle {
     /// The fraction of its turns in which a writer submits. A group of idle writers has no entry in flight.
     activity: f64,
     has_opened: bool,
+    is_detached: bool,
     is_subscribed: bool,
     /// The applied state, as the last snapshot and the updates since give it.
     state: Option<State>,
@@ -116,6 +117,7 @@ impl Workload {
             is_last_match,
             activity: draw_element(&mut context.rng, &[1.0, 1.0, 0.2, 0.02]),
             has_opened: false,
+            is_detached: false,
             is_subscribed: options.is_subscribed,
             state: None,
             pending: BTreeMap::new(),
@@ -125,6 +127,23 @@ impl Workload {
         let id = self.core.open_handle(now, subject, credential, options);
         context.write_trace(self.process, format_args!("{id:?} opens {description}"));
         self.handles.insert(id, handle);
+    }
+
+    /// `can_report` says that this client runs and reaches the ledger.
+    pub fn iterate_writers(&self, can_report: bool) -> impl Iterator<Item = WriterState> {
+        self.handles.iter().filter(|(_, it)| it.is_writer).filter_map(move |(&id, handle)| {
+            let assignment = self.core.get_started(id)?.assignment;
+            let is_reporting = can_report
+                && handle.is_owner
+                && handle.has_opened
+                && !handle.is_detached
+                && self.core.get_connection_state(id) != ConnectionState::Disconnected;
+            Some(WriterState {
+                client: self.process,
+                origin: assignment.origin,
+                reported_delegation: is_reporting.then_some(assignment.number),
+            })
+        })
     }
 
     /// Some requests overlap a live match, and are refused.
@@ -258,7 +277,8 @@ impl Workload {
                 }
                 603..605 if !self.handles[&id].is_last_match => {
                     self.core.detach_handle(now, id);
-                    self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
+                    let handle = self.handles.get_mut(&id).expect("the handle is open");
+                    (handle.resumes_automatically, handle.is_detached) = (false, true);
                     context.write_trace(self.process, format_args!("{id:?} releases its slot"));
                     context.increment_counter("client.released");
                 }
