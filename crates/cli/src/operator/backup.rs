@@ -19,6 +19,7 @@ use leasehold_rpc::limit_duration;
 
 use super::ProfileArguments;
 use super::nodes::{ConnectedNode, connect_to_nodes, take_named_node};
+use super::pending_backup::PendingBackup;
 use crate::init::{DeploymentArguments, print_principal_commands};
 
 /// For each chunk.
@@ -64,11 +65,17 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     loop {
         let name = names.pop().expect("the last name's error is returned");
         let download = async {
-            download_state(take_named_node(&mut nodes, &name)?, &profile, &mut backup.file).await
+            let node = take_named_node(&mut nodes, &name)?;
+            let expected_hash = download_state(node, &profile, &mut backup.file).await?;
+            let height = backup.verify_state(expected_hash).with_context(|| {
+                format!("the state from {name} fails the verification; its memory may be faulty")
+            })?;
+            Ok((height, expected_hash))
         };
         match download.await {
-            Ok(expected_hash) => return backup.verify_and_save(expected_hash, &name),
-            // A node that answers can still be cut off from the voters, or stop during the transfer.
+            Ok((height, hash)) => return backup.save_file(height, hash, &name),
+            // A node that answers can still be cut off from the voters, stop during the transfer, or
+            // have a corrupt state.
             Err(error) if !names.is_empty() && is_node_failure(&error) => {
                 print_line!("cannot back up from {name}: {error:#}");
             }
@@ -93,34 +100,8 @@ pub fn save_offline_backup(config: &LedgerConfig, path: &Path) -> Result<()> {
     let expected_hash = state.get_hash();
     drop(state);
     let source = format!("{} at term {}, index {}", config.name, position.term, position.index);
-    backup.verify_and_save(expected_hash, &source)
-}
-
-/// A backup that gets its name only once it is verified.
-struct PendingBackup {
-    file: tempfile::NamedTempFile,
-    path: PathBuf,
-    directory: PathBuf,
-}
-
-impl PendingBackup {
-    fn create(path: &Path) -> Result<Self> {
-        let path = std::path::absolute(path)?;
-        ensure!(!path.try_exists()?, "{} exists already", path.display());
-        let directory = path.parent().context("the path names no file")?.to_owned();
-        Ok(Self { file: tempfile::NamedTempFile::new_in(&directory)?, path, directory })
-    }
-
-    fn verify_and_save(self, expected_hash: StateHash, source: &str) -> Result<()> {
-        self.file.as_file().sync_all()?;
-        let state = load_backup(self.file.path())?;
-        let hash = state.get_hash();
-        ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
-        self.file.persist_noclobber(&self.path)?;
-        File::open(self.directory)?.sync_all()?;
-        print_line!("saved height {} with state hash {hash} from {source}", state.get_height());
-        Ok(())
-    }
+    let height = backup.verify_state(expected_hash)?;
+    backup.save_file(height, expected_hash, &source)
 }
 
 async fn download_state(

@@ -3,6 +3,7 @@
 mod backup;
 mod keys;
 mod nodes;
+mod pending_backup;
 mod principals;
 
 use std::path::PathBuf;
