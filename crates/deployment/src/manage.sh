@@ -87,6 +87,8 @@ install_node() {
         [ \"\$(cksum <leasehold.new)\" = '$(cksum <"$binary")' ]
         chmod 755 leasehold.new; sync leasehold.new; mv leasehold.new leasehold; sync ." <"$binary"
     file_count=$(find -L "$nodes/$name" -type f ! -name 'signing.*.key' | wc -l)
+    # The first state of an earlier chain is deleted, once the new genesis file is synced.
+    hash_pattern='????????????????'
     # The pattern excludes the keys that a rotation has replaced. An executor of another chain is
     # killed, because it would wait forever to hand its delegations back.
     tar -C "$nodes" --exclude='signing.*.key' --mode=go= -chf - "$name" | run_on_host "set -e
@@ -105,6 +107,9 @@ install_node() {
         $(print_permission_commands "$target")
         cp $target/$unit /etc/systemd/system/$unit.new; sync -f $target /etc/systemd/system
         mv /etc/systemd/system/$unit.new /etc/systemd/system/$unit
+        for file in $target/backup-$hash_pattern.bin $target/import-$hash_pattern.bin; do
+            grep -qsF \"\${file##*/}\" $target/genesis.toml || rm -f \"\$file\"
+        done
         systemctl daemon-reload
         systemctl enable $unit
         sync -f /etc/systemd/system
@@ -173,11 +178,29 @@ restart_node() {
     echo "restarted $name"
 }
 
-# An executor commits and hands back its delegations first, which needs the ledger.
+# Whether a process of the node answers HTTP.
+is_running() {
+    while read -r url; do
+        curl --silent --cacert "$deployment/monitoring/ca.pem" --max-time 5 "$url/healthz" \
+            >/dev/null && return 0
+    done <"$nodes/$name/urls"
+    return 1
+}
+
+# An executor commits and hands back its delegations first, which needs the ledger. So one that
+# still runs keeps the ledger from being stopped, and a host that is off does not.
 stop_node() {
-    run_on_host "systemctl stop $unit"
-    copy_last_principals
-    echo "stopped $name"
+    if is_ledger_node "$name" && [ -n "$running_executors" ]; then
+        echo "stopping no ledger node, because these still run:$running_executors" >&2 && exit 1
+    elif run_on_host "systemctl stop $unit"; then
+        copy_last_principals
+        echo "stopped $name"
+    elif is_running; then
+        echo "cannot stop $name, which still runs on $host" >&2 && exit_status=1
+        is_ledger_node "$name" || running_executors="$running_executors $name"
+    else
+        echo "cannot stop $name: make sure that $host is off" >&2 && exit_status=1
+    fi
 }
 
 # Needs no ledger, and rolls back what is not committed. A host that fails does not stop the others.
@@ -228,6 +251,7 @@ chain_id=$(read_setting chain_id <"$deployment/genesis.toml")
 generation=$(read_setting generation <"$deployment/genesis.toml")
 : "${generation:=0}"
 exit_status=0
+running_executors=
 # shellcheck disable=SC2046 # A node's name is one word.
 case $action in
 stop_node) set -- $(order_for_stop "$@") ;;

@@ -58,7 +58,7 @@ pub fn run_ledger(
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let had_snapshot = snapshot.is_some();
     let (position, state, first_state_hash) =
-        load_checked_state(&config, &genesis, &mut storage, snapshot)?;
+        load_checked_state(&config, &genesis, &mut storage, snapshot, true)?;
     let has_chain_started = config.get_start_marker_path(genesis.chain_id).try_exists()?;
     if has_chain_started {
         storage.expect_entries();
@@ -157,12 +157,14 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
     replication
 }
 
-/// Also returns the hash of the chain's first state, if it is known.
+/// Also returns the hash of the chain's first state, if it is known. Without
+/// `quarantines_snapshot`, an unusable snapshot is an error.
 pub(crate) fn load_checked_state(
     config: &LedgerConfig,
     genesis: &GenesisFile,
     storage: &mut Storage,
     snapshot: Option<SnapshotReader>,
+    quarantines_snapshot: bool,
 ) -> anyhow::Result<(LogPosition, State, Option<StateHash>)> {
     // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
     let mut first_state_hash =
@@ -177,6 +179,7 @@ pub(crate) fn load_checked_state(
     let start_time = Instant::now();
     let has_snapshot = snapshot.is_some();
     let (position, state) = match load_state(genesis, snapshot) {
+        Err(error) if !quarantines_snapshot => return Err(error),
         // Its file's checksums are valid if the state was wrong when it was written.
         Err(error) if has_snapshot && error.downcast_ref().is_some_and(is_corrupt_snapshot) => {
             tracing::error!("{error:#}");

@@ -13,8 +13,9 @@ use crate::node::load_checked_state;
 pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State)> {
     let genesis = config.load_genesis()?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    // A quarantine takes the log too, which another node's snapshot can still make usable.
     let (mut position, mut state, _) =
-        load_checked_state(config, &genesis, &mut storage, snapshot)?;
+        load_checked_state(config, &genesis, &mut storage, snapshot, false)?;
     ensure!(
         !storage.is_empty() && !storage.has_lost_data(),
         "the data in {} is corrupt or missing; use another ledger node",
