@@ -203,6 +203,31 @@ impl Batches {
         }
     }
 
+    /// See [`Core::expire_delegate`](crate::Core::expire_delegate).
+    pub fn expire_delegate(
+        &mut self,
+        environment: &mut Environment,
+        ledger: &mut Ledger,
+        handle: HandleId,
+    ) -> Option<RequestId> {
+        self.delegates.remove_request(handle);
+        let (id, requests) = self.purposes.iter_mut().find_map(|(&id, purpose)| {
+            let Purpose::Delegate(_, requests) = purpose else { return None };
+            requests.iter_mut().find(|it| it.member.0 == handle)?.is_withdrawn = true;
+            Some((id, requests))
+        })?;
+        if requests.iter().all(|request| request.is_withdrawn) {
+            ledger.expire_submission(environment, id);
+        }
+        // A batch's receipt would also confirm a request that failed in it.
+        if requests.len() > 1 {
+            return None;
+        }
+        self.purposes.remove(&id);
+        self.delegates.forget_request();
+        Some(id)
+    }
+
     /// Splits the reply to a request with `purpose` among its handles.
     pub fn handle_reply(
         &mut self,

@@ -208,6 +208,15 @@ impl Core {
         self.use_ledger(now, |ledger, environment| ledger.expire_submission(environment, request));
     }
 
+    /// Stops sending the request for a new delegation of released handle `id`, unless it is in a
+    /// submitted batch for which another handle waits. If it was submitted alone, returns the ID under
+    /// which [`poll_reply`](Self::poll_reply) has the error of its timeout.
+    pub fn expire_delegate(&mut self, now: Time, id: HandleId) -> Option<RequestId> {
+        self.run_at(now, |Self { context, .. }| {
+            context.batches.expire_delegate(&mut context.environment, &mut context.ledger, id)
+        })
+    }
+
     pub fn start_watch(
         &mut self,
         now: Time,

@@ -12,7 +12,7 @@ use leasehold_protocol::{Delegate, Effect, SigningKey, Time};
 
 use crate::batches::{Member, Response};
 use crate::core::TICK_INTERVAL;
-use crate::{Error, RequestOptions, Result};
+use crate::{Error, HandleId, RequestOptions, Result};
 
 /// With this many unanswered requests, a backlog is assumed before a reply shows it.
 const BURST_REQUEST_COUNT: usize = 64;
@@ -31,6 +31,8 @@ pub(crate) struct DelegateRequest {
     pub delegate: Box<Delegate>,
     pub options: RequestOptions,
     pub queued_at: Time,
+    /// Its caller has stopped waiting, so it is not repeated.
+    pub is_withdrawn: bool,
 }
 
 impl DelegateRequest {
@@ -78,6 +80,19 @@ impl DelegateQueue {
         self.transactions.pop_front()
     }
 
+    /// Removes the request of `handle` if it waits for its transaction.
+    pub fn remove_request(&mut self, handle: HandleId) {
+        for requests in self.transactions.iter_mut().chain([&mut self.open_batch]) {
+            self.unanswered_count -= requests.extract_if(.., |it| it.member.0 == handle).count();
+        }
+        self.transactions.retain(|requests| !requests.is_empty());
+    }
+
+    /// Forgets a submitted request whose reply goes elsewhere.
+    pub fn forget_request(&mut self) {
+        self.unanswered_count -= 1;
+    }
+
     /// A request that failed in a batch, or whose batch was refused, is repeated alone. So it never
     /// gets the error of another request, unless its timeout has expired.
     pub fn handle_reply(
@@ -112,6 +127,7 @@ impl DelegateQueue {
             };
             match result {
                 Some(result) => responses.push((request.member, Response::Delegated(result))),
+                None if request.is_withdrawn => self.unanswered_count -= 1,
                 None => self.transactions.push_back(vec![request]),
             }
         }

@@ -84,7 +84,14 @@ impl Handle {
                 let (member, options) = (handle.get_member(), handle.options.request);
                 handle.private_prefixes = delegate.private_prefixes.clone();
                 let (key, queued_at) = (key.clone(), context.environment.now);
-                let request = DelegateRequest { member, key, delegate, options, queued_at };
+                let request = DelegateRequest {
+                    member,
+                    key,
+                    delegate,
+                    options,
+                    queued_at,
+                    is_withdrawn: false,
+                };
                 context.batches.delegates.push_request(request);
             }
             (Target::New(_), Credential::Token(_)) => {

@@ -1,5 +1,6 @@
 //! Requests for new delegations while the ledger has a backlog.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use leasehold_client_core::{Credential, HandleId, HandleOptions, Target};
@@ -100,6 +101,35 @@ fn timeout_names_a_transaction_only_if_its_receipt_is_of_one_request() {
             other => panic!("{other:?}"),
         }
     }
+}
+
+#[test]
+fn sends_an_expired_request_only_in_a_batch_for_which_another_handle_waits() {
+    use leasehold_client_core::Error::OutcomeUnknown;
+    let mut fixture = Fixture::new();
+    // 64 requests are alone, 10 are in two batches, and 2 wait for a third.
+    let handles = request_delegations(&mut fixture, 76);
+    let submissions = Vec::from_iter(fixture.submissions.drain(..));
+    let expired_indexes = [0, 64, 65, 66, 67, 68, 69, 74];
+    let requests = expired_indexes.map(|index| {
+        fixture.core.release_handle(handles[index]);
+        fixture.core.expire_delegate(fixture.now, handles[index])
+    });
+    let (request, reply) = fixture.core.poll_reply().unwrap();
+    assert_eq!(Vec::from_iter(requests.into_iter().flatten()), [request]);
+    assert!(
+        matches!(reply, Err(OutcomeUnknown { transaction, .. }) if transaction == submissions[0].signed.id)
+    );
+
+    // A refusal makes the members of a batch repeat their requests alone.
+    submissions[64..].iter().for_each(|batch| refuse_submission(&mut fixture, batch));
+    // Every unanswered transaction is sent again on the next connection.
+    fixture.core.handle_disconnect(fixture.now, submissions[0].connection, "reset".to_owned());
+    fixture.advance_time(Duration::from_secs(10));
+    let bodies = take_bodies(&mut fixture);
+    let delegates = bodies.iter().flat_map(|body| body.get_delegates());
+    let sent_indexes: BTreeSet<usize> = delegates.map(|it| it.name.parse().unwrap()).collect();
+    assert_eq!(sent_indexes, (0..76).filter(|it| !expired_indexes.contains(it)).collect());
 }
 
 #[test]

@@ -183,11 +183,20 @@ impl Driver {
             Vec::from_iter(requests.iter().filter(|(_, it)| it.is_closed()).map(|(&id, _)| id))
         };
         let earlier_ids = rustc_hash::FxHashSet::from_iter(list_dropped());
+        let earlier_handles = Vec::from_iter(self.lock().waiters.keys());
         drop_future();
-        let id = list_dropped().into_iter().find(|id| !earlier_ids.contains(id))?;
+        let dropped_id = list_dropped().into_iter().find(|id| !earlier_ids.contains(id));
         let (sender, mut receiver) = oneshot::channel();
         self.update(|shared, now| {
-            if let Some(previous) = shared.requests.get_mut(&id) {
+            // The submission of a `delegate` belongs to the handle that its future has released.
+            if let Some(&handle) =
+                earlier_handles.iter().find(|&&it| !shared.waiters.contains_key(it))
+                && let Some(id) = shared.core.expire_delegate(now, handle)
+            {
+                shared.requests.insert(id, sender);
+            } else if let Some(id) = dropped_id
+                && let Some(previous) = shared.requests.get_mut(&id)
+            {
                 *previous = sender;
                 shared.core.expire_submission(now, id);
             }
