@@ -12,6 +12,7 @@ internal sealed class Driver : IDisposable
     /// <summary>The target of the calls that address no handle or stream.</summary>
     public const ulong ClientTarget = 0;
     private const uint PollTimeoutMs = 1000;
+    private const int FailureRetryDelayMs = 100;
 
     /// <summary>
     /// Guards the tables here and those of the handles. It is held from a request until its ID is in a
@@ -25,6 +26,8 @@ internal sealed class Driver : IDisposable
     private volatile bool isDisposed;
     /// <summary>Why the event thread has stopped.</summary>
     private LeaseholdException? failure;
+    /// <summary>Is released to report a failure while the heap is full. Its size keeps it off the large object heap.</summary>
+    private byte[]? memoryReserve = new byte[64 << 10];
 
     public Driver(Fields options)
     {
@@ -154,7 +157,25 @@ internal sealed class Driver : IDisposable
         // An exception that leaves a thread ends the process.
         catch (Exception error)
         {
-            FailPendingWork(LeaseholdException.Create("outcome_unknown", $"the client failed with an internal error: {error}"));
+            GC.KeepAlive(memoryReserve);
+            memoryReserve = null;
+            while (!TryReportFailure(error) && !isDisposed) Thread.Sleep(FailureRetryDelayMs);
+        }
+    }
+
+    /// <summary>Returns false if the heap is too full.</summary>
+    private bool TryReportFailure(Exception error)
+    {
+        try
+        {
+            // A stack trace needs much memory.
+            var cause = error is OutOfMemoryException ? error.Message : error.ToString();
+            FailPendingWork(LeaseholdException.Create("outcome_unknown", $"the client failed with an internal error: {cause}"));
+            return true;
+        }
+        catch (Exception)
+        {
+            return false;
         }
     }
 

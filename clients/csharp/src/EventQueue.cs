@@ -8,10 +8,11 @@ internal sealed class EventQueue
     private const int MaxLength = 4096;
     private const long MaxBytes = 64 << 20;
 
-    private readonly ConcurrentQueue<HandleEvent> events = new();
+    private readonly ConcurrentQueue<(HandleEvent Event, long ByteCount)> events = new();
     private readonly SemaphoreSlim unreadCount = new(0);
     private long unreadBytes;
     private bool isDroppingUpdates;
+    private bool isLastEventUpdate;
     private volatile ClosedEvent? closed;
 
     /// <summary>The caller holds the driver's lock.</summary>
@@ -24,8 +25,11 @@ internal sealed class EventQueue
             if (isDroppingUpdates && wasDropping) return;
             if (isDroppingUpdates) handleEvent = new UpdatesDroppedEvent();
         }
-        if (handleEvent is UpdateEvent update) Interlocked.Add(ref unreadBytes, update.State.UnsharedBytes);
-        events.Enqueue(handleEvent);
+        // After a gap, a state also retains what the missing updates have changed.
+        var byteCount = handleEvent is not UpdateEvent update ? 0 : isLastEventUpdate ? update.State.UnsharedBytes : update.State.CountBytes();
+        isLastEventUpdate = handleEvent is UpdateEvent;
+        Interlocked.Add(ref unreadBytes, byteCount);
+        events.Enqueue((handleEvent, byteCount));
         unreadCount.Release();
     }
 
@@ -39,8 +43,8 @@ internal sealed class EventQueue
 
     private HandleEvent TakeEvent()
     {
-        var handleEvent = events.TryDequeue(out var next) ? next : closed!;
-        if (handleEvent is UpdateEvent update) Interlocked.Add(ref unreadBytes, -update.State.UnsharedBytes);
+        var (handleEvent, byteCount) = events.TryDequeue(out var next) ? next : (closed!, 0);
+        Interlocked.Add(ref unreadBytes, -byteCount);
         if (handleEvent is ClosedEvent last)
         {
             // Every later wait returns it again, instead of never completing.

@@ -45,10 +45,15 @@ internal sealed class PendingTransactions
     {
         for (var number = first; number <= last; number++)
         {
-            if (!entries.Remove(number, out var entry) || entry.Applied.TrySetException(error)) continue;
-            entry.Committed.TrySetException(error);
-            // Few callers await every commit, and the handle also reports the rollback as an event.
-            _ = entry.Committed.Task.Exception;
+            if (!entries.TryGetValue(number, out var entry)) continue;
+            if (!entry.Applied.TrySetException(error))
+            {
+                entry.Committed.TrySetException(error);
+                // Few callers await every commit, and the handle also reports the rollback as an event.
+                _ = entry.Committed.Task.Exception;
+            }
+            // Last, so that a repetition after a failed allocation finds the entry.
+            entries.Remove(number);
         }
     }
 

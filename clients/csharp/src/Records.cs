@@ -51,6 +51,10 @@ public abstract class RecordTable
     /// <summary>The memory that the copy after an update does not share with its predecessor.</summary>
     internal long UnsharedBytes { get; }
 
+    /// <summary>Returns the memory that it retains if it shares nothing.</summary>
+    internal long CountBytes() =>
+        Keys.Sum(key => (long)KeyOverheadBytes + sizeof(char) * key.Length) + values.Sum(value => 2L * IntPtr.Size + (value?.Length ?? 0));
+
     /// <summary>Of the keys under a delegation's prefixes, it has only those of present records.</summary>
     public IReadOnlyList<string> Keys { get; }
 

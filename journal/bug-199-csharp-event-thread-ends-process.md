@@ -1,0 +1,8 @@
+# Bug 199: a full heap on the C# event thread could end the process
+
+- **Found by** the independent test of clients.
+- **Symptom.** Under a heap limit, the process aborted although the application handled its own `OutOfMemoryException`.
+- **Cause.** The thread's exception handler allocated, and its own exception left the thread.
+- **Fix.** The handler releases a reserve, formats no stack trace for that exception, and repeats until it has failed the pending work.
+- **Cost.** 64 KiB per client.
+- **Test.** The case `clients/csharp-event-thread-failure-ends-process`, which tries 12 heap limits.
