@@ -7,7 +7,9 @@ use leasehold_api::{Delegation, DelegationResponse, DelegationState};
 use leasehold_client::ReadOptions;
 use leasehold_client::Transaction;
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::{Answer, Consistency, DelegationNumber, Error, Height, Placement, Query};
+use leasehold_protocol::{
+    Answer, Consistency, DelegationInfo, DelegationNumber, Error, Height, Placement, Query,
+};
 use serde_json::json;
 
 use super::output::{Result, format_outcome, format_rows, format_table, format_variant};
@@ -209,17 +211,23 @@ pub(super) async fn revoke_delegation(context: &Context, argument: NumberArgumen
 /// Waits until the records are writable. An administrator's request applies to the latest
 /// delegation with this one's name.
 async fn print_revoked_delegation(context: &Context, number: DelegationNumber) -> Result {
-    let find_latest = async {
-        let origin = context.client.get_delegation(number).await.ok()?.assignment.origin;
-        let query = context.client.query(Query::DelegationByOrigin(origin), ReadOptions::default());
-        let (_, Answer::Delegations(mut found)) = query.await.ok()? else { return None };
+    let number = (find_latest_delegation(context, number).await)
         // A successor that another process of the owner has resumed since is not waited for.
-        let latest = found.pop()??;
-        (latest.revoke_height.is_some() || latest.end.is_some()).then_some(latest.assignment.number)
-    };
-    let number = find_latest.await.unwrap_or(number);
+        .filter(|latest| latest.revoke_height.is_some() || latest.end.is_some())
+        .map_or(number, |latest| latest.assignment.number);
     let has_ended = |delegation: &Delegation| delegation.state != DelegationState::Active;
     print_result_when(context, number, has_ended).await
+}
+
+/// Returns the last successor of delegation `number`, or that delegation if it has none.
+async fn find_latest_delegation(
+    context: &Context,
+    number: DelegationNumber,
+) -> Option<DelegationInfo> {
+    let origin = context.client.get_delegation(number).await.ok()?.assignment.origin;
+    let query = context.client.query(Query::DelegationByOrigin(origin), ReadOptions::default());
+    let (_, Answer::Delegations(mut found)) = query.await.ok()? else { return None };
+    found.pop()?
 }
 
 pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArguments) -> Result {
@@ -232,7 +240,9 @@ pub(super) async fn resume_delegation(context: &Context, arguments: ResumeArgume
 
 pub(super) async fn extend_delegation(context: &Context, arguments: ExtendArguments) -> Result {
     context.client.extend(arguments.number, arguments.duration).await?;
-    print_result(context, arguments.number).await
+    // The ledger applies the request to the delegation that continues this one after a move.
+    let latest = find_latest_delegation(context, arguments.number).await;
+    print_result(context, latest.map_or(arguments.number, |it| it.assignment.number)).await
 }
 
 pub(super) async fn close_delegation(context: &Context, argument: NumberArgument) -> Result {
