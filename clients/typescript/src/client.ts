@@ -34,7 +34,14 @@ export class Client {
   };
 
   constructor(options: ClientOptions) {
-    const { chainId, ledgerUrls, key, token, timeoutMs = 30_000, createSocket } = options;
+    const {
+      chainId,
+      ledgerUrls,
+      key,
+      token,
+      timeoutMs = 30_000,
+      createSocket,
+    } = checkOptions(options);
     if (!createSocket && !("WebSocket" in globalThis)) {
       throw createInvalidError(
         'this runtime has no WebSocket: pass createSocket, or use connect from "@leasehold/client/node"',

@@ -55,9 +55,9 @@ const OPTION_NAMES: Record<OptionName, 0> = {
   weight: 0,
 };
 
-export function checkOptions<T extends object>(options: T): T {
+export function checkOptions<T extends object>(options: T, names: object = OPTION_NAMES): T {
   for (const [name, value] of Object.entries(options)) {
-    if (value !== undefined && !(name in OPTION_NAMES))
+    if (value !== undefined && !(name in names))
       throw createInvalidError(`the option "${name}" is unknown`);
   }
   return options;

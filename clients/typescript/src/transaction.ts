@@ -1,6 +1,7 @@
 /** The builder of atomic transactions, for the ledger and for executors alike. */
 
 import { createInvalidError } from "./errors.js";
+import { checkOptions } from "./option-names.js";
 import type { Records, State } from "./records.js";
 import { encodeText, isBytes, isValidUnicode } from "./text.js";
 
@@ -28,6 +29,7 @@ const HEADER_BYTES = 13;
 const INITIAL_CAPACITY = 2048;
 const SLAB_BYTES = 64 * 1024;
 const NO_BYTES = new Uint8Array(0);
+const OFFSET_NAMES = { sourceOffset: 0, targetOffset: 0 };
 
 let slab = NO_BYTES;
 let slabOffset = 0;
@@ -119,9 +121,12 @@ export class Transaction {
     source: string,
     target: string,
     amount: bigint | number,
-    { sourceOffset = 0, targetOffset = 0 } = {},
+    offsets: { sourceOffset?: number | undefined; targetOffset?: number | undefined } = {},
   ): this {
     this.#beginOperation();
+    // `add` takes its offset as a number in this position.
+    if (typeof offsets !== "object") throw createInvalidError("offsets must be an object");
+    const { sourceOffset = 0, targetOffset = 0 } = checkOptions(offsets, OFFSET_NAMES);
     const targetKey = encodeKey(target);
     const value = encodeInteger(amount, false, 4 + targetKey.length);
     writeUint32(value, 8, checkOffset(targetOffset));

@@ -28,6 +28,13 @@ describe("a client", { concurrency: true, timeout: 120_000 }, () => {
   test("refuses an option that no method has", async () => {
     await assert.rejects(client.attach("match", { readOnly: true }), /"readOnly" is unknown/);
     await assert.rejects(client.read(["a"], { minheight: 1 }), /"minheight" is unknown/);
+    const options = { chainId: "00".repeat(8), ledgerUrls: [], timeout: 5 };
+    assert.throws(() => new Client(options), /"timeout" is unknown/);
+    for (const offsets of [{ offset: 8 }, 8]) {
+      const transaction = new Transaction();
+      assert.throws(() => transaction.transfer("a", "b", 1, offsets), { code: "invalid" });
+      await assert.rejects(client.write(transaction), /an earlier operation/);
+    }
   });
 
   test("watches from its call on, not from the first iteration", async () => {
