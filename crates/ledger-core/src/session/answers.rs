@@ -106,7 +106,9 @@ fn select_state<'a>(
         Some(height) => Cow::Owned(view.find_state(height)?),
         None => Cow::Borrowed(&view.state),
     };
-    let token = read.token.as_ref().filter(|_| state.has_private_records());
+    let needs_viewer =
+        read.query.as_ref().map_or(state.has_private_records(), |it| state.needs_viewer(it));
+    let token = read.token.as_ref().filter(|_| needs_viewer);
     let token = tokens.verify_token(token, &view.state)?;
     if read.exact_height.is_some() {
         view.state.check_unchanged_rights(&state, token.as_deref())?;

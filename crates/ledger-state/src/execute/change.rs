@@ -1,6 +1,6 @@
 //! The operations of a ledger transaction on records that no active delegation locks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_machine::{Constraints, Transition};
 use leasehold_protocol::{
@@ -92,7 +92,9 @@ impl<'a> Change<'a> {
         for index in self.iterate_taken() {
             let (key, view) = (self.keys.get_key(index), &views[usize::from(index)]);
             if let Some(holder) = view.holder {
-                add_conflict(&mut conflicts, holder, key)?;
+                let is_locked = index < self.locked_count;
+                let claim = if is_locked { state.redact_locked_key(holder, key) } else { key };
+                add_conflict(&mut conflicts, holder, claim)?;
             }
             if state.is_unsettled(view) {
                 prerequisites.unsettled_keys.push(key.to_owned());
@@ -193,8 +195,13 @@ impl PendingBlock {
     }
 
     pub(super) fn abandon_conflicts(&mut self, signer: PrincipalId, conflicts: Conflicts) {
-        for (number, keys) in conflicts {
+        for (number, mut keys) in conflicts {
             let row = self.get_row(number);
+            if self.state.uses_rules_of(BlockVersion::Five) {
+                // Several keys can have the same `redact_locked_key`.
+                let mut seen_keys = BTreeSet::new();
+                keys.retain(|key| seen_keys.insert(key.clone()));
+            }
             if self.state.uses_rules_of(BlockVersion::Five)
                 && self.state.is_restricted(&row, self.state.get_principal_viewer(signer))
             {

@@ -77,7 +77,9 @@ impl State {
                 let private_holders = self.list_private_holders(key, &view);
                 if let Some(holder) = view.holder {
                     let is_refused = private_holders.iter().any(|it| it.is_locking());
-                    add_conflict(conflicts, holder, if is_refused { prefix } else { key })?;
+                    let claim =
+                        if is_refused { prefix } else { self.redact_locked_key(holder, key) };
+                    add_conflict(conflicts, holder, claim)?;
                 }
                 for holder in &private_holders {
                     self.check_private_claim(signer, holder, prefix)?;

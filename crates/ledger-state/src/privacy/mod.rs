@@ -4,6 +4,7 @@
 //! delegations may therefore share a prefix, and none hides another's records. An absent key that
 //! nobody holds is also withheld under such a prefix, or it would show which keys are held.
 
+mod abandoned;
 mod withholding;
 
 use leasehold_protocol::{
@@ -131,8 +132,14 @@ impl<'a> Exposure<'a> {
     }
 }
 
+/// Whether `viewer` holds a token of the name of `row` whose `readable` has `key`.
+fn is_readable_by_token(row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
+    matches!(viewer, Viewer::Holder { origin, readable: Some(readable) }
+        if origin == row.assignment.origin && readable.contains(key))
+}
+
 impl State {
-    /// If false, every viewer gets the same answers.
+    /// If false, every viewer reads the same records.
     pub fn has_private_records(&self) -> bool {
         self.maps.private.private_prefixes.len() > 0
     }
@@ -176,24 +183,31 @@ impl State {
             true => Some(row),
             false => self.find_delegation(self.find_latest_number(origin)),
         };
-        let Some(latest) = latest else { return false };
+        latest.is_some_and(|latest| {
+            (latest.get_outcome().is_none() || self.maps.private.is_withheld(origin))
+                && self.lacks_rights(latest, viewer)
+        })
+    }
+
+    /// Whether `viewer` may not read all private records of the name whose last row is `latest`.
+    fn lacks_rights(&self, latest: &Delegation, viewer: Viewer<'_>) -> bool {
         match viewer {
-            _ if latest.get_outcome().is_some() && !self.maps.private.is_withheld(origin) => false,
             Viewer::Anonymous => true,
             Viewer::Unrestricted => false,
             Viewer::Principal(id, _) => {
                 let lease = self.find_lease(latest.assignment.lease).filter(|_| latest.is_active());
-                id != row.lineage.owner && lease.is_none_or(|lease| lease.principal != id)
+                id != latest.lineage.owner && lease.is_none_or(|lease| lease.principal != id)
             }
-            Viewer::Holder { origin: own, readable } => own != origin || readable.is_some(),
+            Viewer::Holder { origin, readable } => {
+                origin != latest.assignment.origin || readable.is_some()
+            }
         }
     }
 
     fn hides_held_key(&self, row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
         row.lineage.private_prefixes.has_prefix_of(key)
             && self.is_restricted(row, viewer)
-            && !matches!(viewer, Viewer::Holder { origin, readable: Some(readable) }
-                if origin == row.assignment.origin && readable.contains(key))
+            && !is_readable_by_token(row, key, viewer)
     }
 
     /// `view` is that of `key`.
@@ -254,13 +268,19 @@ impl State {
         mut checkpoint: CommittedState,
         viewer: Viewer<'_>,
     ) -> CommittedState {
-        if !self.is_restricted(row, viewer) {
+        let table = &checkpoint.keys;
+        let hides_taken_key = |key| self.hides_taken_key(row, key, viewer);
+        if row.lineage.private_prefixes.is_empty()
+            || !(self.is_restricted(row, viewer) || table.get_keys().iter().any(hides_taken_key))
+        {
             return checkpoint;
         }
-        let table = &checkpoint.keys;
         let is_player =
             matches!(viewer, Viewer::Holder { origin, .. } if origin == row.assignment.origin);
-        let is_hidden = |index| self.hides_held_key(row, table.get_keys().get_key(index), viewer);
+        let is_hidden = |index| {
+            let key = table.get_keys().get_key(index);
+            self.hides_held_key(row, key, viewer) || hides_taken_key(key)
+        };
         let is_omitted = |&index: &RecordIndex| {
             is_hidden(index)
                 && !(is_player && matches!(table.get_identity(index), KeyIdentity::Original(_)))
@@ -283,12 +303,19 @@ impl State {
         }
         // An archived delegation's successor may still be playing.
         let latest = self.find_delegation(self.find_latest_number(info.assignment.origin));
-        let Some(row) = latest.filter(|row| self.is_restricted(row, viewer)) else { return };
+        let Some(row) = latest else { return };
         if let Some(keys) = &mut info.keys {
-            let visible = keys.iter().filter(|key| !self.hides_held_key(row, key, viewer));
+            // A taken key stays a secret only while some delegation has a private prefix of it.
+            let is_hidden = |key: &str| {
+                self.hides_held_key(row, key, viewer)
+                    || (self.maps.private.covers_key(key) && self.hides_taken_key(row, key, viewer))
+            };
+            let visible = keys.iter().filter(|key| !is_hidden(key));
             *keys = KeyList::new(visible).expect("a subset of keys is valid");
         }
-        if let Some(text) = &mut info.program_error {
+        if let Some(text) = &mut info.program_error
+            && self.is_restricted(row, viewer)
+        {
             "the text is private until the outcome".clone_into(text);
         }
     }

@@ -171,3 +171,60 @@ fn credit_to_a_withheld_record_follows_a_put_by_a_principal_that_may_not_read_it
         assert_eq!(read_balance(&ledger, key), (5, 0));
     }
 }
+
+fn list_checkpoint_keys(ledger: &Ledger, number: DelegationNumber, viewer: Viewer<'_>) -> KeyList {
+    let query = Query::Checkpoint(number);
+    // A node ignores the token otherwise.
+    let viewer = if ledger.state.needs_viewer(&query) { viewer } else { Viewer::Anonymous };
+    match ledger.state.answer_viewer(&query, viewer) {
+        Ok(Answer::Checkpoint(Some(checkpoint))) => checkpoint.keys.get_keys().clone(),
+        answer => panic!("expected a checkpoint, got {answer:?}"),
+    }
+}
+
+#[test]
+fn abandoned_delegation_shows_no_private_record_that_its_owner_has_delegated_again() {
+    for (keys, prefixes) in [(&[ACE, STACK][..], &[][..]), (&[], &["other/hand/"])] {
+        let (mut ledger, number) = revert_private_match();
+        ledger.register_lease("third");
+        let request = Delegate {
+            prefixes: KeyList::new(prefixes).unwrap(),
+            private_prefixes: KeyList::new(["other/hand/"]).unwrap(),
+            ..create_delegate("again", keys)
+        };
+        ledger.submit_delegate(request).unwrap();
+        assert_eq!(read_privacy(&ledger)[..2], [true; 2]);
+        for query in [
+            Query::Checkpoint(number),
+            Query::Checkpoint(ledger.find_info(number).unwrap().assignment.origin),
+            Query::Delegations { numbers: vec![number], with_keys: true },
+        ] {
+            let answer = format!("{:?}", ledger.state.answer_viewer(&query, Viewer::Anonymous));
+            assert!(answer.contains(WALLET), "{answer}");
+            assert!(!answer.contains(ACE) && !answer.contains(STACK), "{answer}");
+        }
+        let cause = AbandonCause::KeysChanged(vec!["other/hand/".to_owned()]);
+        assert_eq!(ledger.get_end(number).2, Continuation::Terminal(Outcome::Abandoned(cause)));
+        assert_eq!(list_checkpoint_keys(&ledger, number, Viewer::Unrestricted).len(), 3);
+    }
+}
+
+#[test]
+fn checkpoint_shows_no_private_record_that_its_owner_deleted_before_the_publication() {
+    let (mut ledger, number) = revert_private_match();
+    ledger.submit(OTHER_OWNER, create_deposit(WALLET, 1)).unwrap();
+    ledger.submit(OWNER, create_write(&[ACE], &[Operation::Delete { record: 0 }])).unwrap();
+    ledger.submit_batch(OWNER, Body::Close(vec![number])).unwrap();
+    assert!(!ledger.state.has_private_records());
+    let token = Token {
+        chain_id: CHAIN_ID,
+        signer: OWNER,
+        valid_until_height: Height(u64::MAX),
+        access: Access::Reader,
+    };
+    let owner = ledger.state.find_viewer(Some(&token));
+    for (viewer, expected) in [(Viewer::Anonymous, false), (owner, true)] {
+        let keys = list_checkpoint_keys(&ledger, number, viewer);
+        assert_eq!(keys.iter().any(|key| key == ACE), expected);
+    }
+}

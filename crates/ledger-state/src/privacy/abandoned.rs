@@ -1,0 +1,43 @@
+//! Keeps an abandoned delegation from showing the private records that have been taken from it.
+//!
+//! Its row outlasts its outcome. An owner that has delegated or deleted a secret since must not find
+//! it in the old checkpoint, nor its key in the outcome.
+
+use leasehold_protocol::{BlockVersion, Outcome, Query};
+
+use super::{Viewer, is_readable_by_token};
+use crate::State;
+use crate::delegation::Delegation;
+use crate::records::RecordReader;
+
+impl State {
+    /// If false, every viewer gets the same answer to `query`.
+    pub fn needs_viewer(&self, query: &Query) -> bool {
+        self.has_private_records()
+            || matches!(query, Query::Checkpoint(number) if self.find_delegation(*number)
+                .is_some_and(|row| !row.lineage.private_prefixes.is_empty()))
+    }
+
+    /// Whether the name of `row` was abandoned, and no longer holds its private `key`, which
+    /// `viewer` could not read before the outcome.
+    pub(super) fn hides_taken_key(&self, row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
+        let origin = row.assignment.origin;
+        let is_abandoned =
+            |latest: &&Delegation| matches!(latest.get_outcome(), Some(Outcome::Abandoned(_)));
+        row.lineage.private_prefixes.has_prefix_of(key)
+            && (self.find_delegation(self.find_latest_number(origin)).filter(is_abandoned))
+                .is_some_and(|latest| self.lacks_rights(latest, viewer))
+            && !is_readable_by_token(row, key, viewer)
+            && (RecordReader::new(self).read_record(key).holder)
+                .is_none_or(|holder| holder.assignment.origin != origin)
+    }
+
+    /// Returns what the outcome of `holder` names when a request locks `key`. That is public, and
+    /// the key may stay private, so a private prefix stands for its keys.
+    pub(crate) fn redact_locked_key<'a>(&self, holder: &'a Delegation, key: &'a str) -> &'a str {
+        if !self.uses_rules_of(BlockVersion::Five) || holder.is_locking() {
+            return key;
+        }
+        holder.lineage.private_prefixes.iter().find(|prefix| key.starts_with(prefix)).unwrap_or(key)
+    }
+}

@@ -1,0 +1,24 @@
+// PRV-1: ledger nodes withhold a live match's private records, and the keys under its private prefixes.
+// Trigger: the match has taken its records from a revoked one, which that abandons. --control resumes that one.
+import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+
+const [SECRET_KEY, SECRET_VALUE] = ["hand/ann/ace", "the secret"];
+
+await runCase("no anonymous read shows the private record", async (cluster) => {
+  const owner = await cluster.connect();
+  const options = { keys: ["table"], prefixes: ["hand/"], privatePrefixes: ["hand/"] };
+  const first = await owner.delegate("first", options);
+  await first.apply(new Transaction().put(SECRET_KEY, SECRET_VALUE));
+  await first.revoke();
+  await (isControl ? first.resume() : owner.delegate("second", options));
+  const path = `/v1/delegations/${first.assignment.origin}`;
+  const violations = [];
+  for (const target of [path, `${path}/checkpoint`, "/v1/outcomes"]) {
+    const body = await cluster.getJson(target);
+    if (body.status !== 200 && !isControl) throw new Error(`${target} gave ${body.status}`);
+    const text = JSON.stringify(body);
+    if (text.includes(SECRET_KEY) || text.includes(btoa(SECRET_VALUE)))
+      violations.push(`${target} shows it: ${text}`);
+  }
+  return violations;
+});
