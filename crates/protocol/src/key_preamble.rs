@@ -167,6 +167,10 @@ impl<'a> KeyBinding<'a> {
         }
     }
 
+    pub fn count_names(&self) -> usize {
+        self.named.len()
+    }
+
     pub fn get_new_key_count(&self) -> usize {
         self.new_keys.len()
     }

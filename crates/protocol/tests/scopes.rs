@@ -20,7 +20,7 @@ fn find_refusal(
     let records: RecordSet = lengths.into_iter().map(|length| Some(vec![0; length?])).collect();
     let scope = options.to_scope().unwrap().resolve_keys(&keys);
     let result =
-        scope.check_transaction(&encoding, &records, &KeyTable::new(keys), MAX_VALUE_BYTES);
+        scope.check_transaction(&encoding, &records, &KeyTable::new(keys), MAX_VALUE_BYTES, &mut 0);
     result.err().map(|error| error.get_code())
 }
 
@@ -126,7 +126,7 @@ fn refuses_options_that_leave_anything_open_and_says_what_to_write() {
     for (record, offset, delta) in [(0, 0, 1), (0, 8, 1), (0, 8, -1), (1, 0, 1)] {
         let mut transaction = Vec::new();
         Operation::Add { record, offset, delta }.encode(&mut transaction);
-        let result = resolved.check_transaction(&transaction, &records, &table, usize::MAX);
+        let result = resolved.check_transaction(&transaction, &records, &table, usize::MAX, &mut 0);
         assert_eq!(result.is_ok(), record == 0, "{record} {offset} {delta}");
     }
 }
@@ -172,7 +172,8 @@ fn answers_alike_for_a_present_and_an_absent_hidden_key() {
                 let mut transaction = Vec::new();
                 KeyPreamble { names, ..KeyPreamble::default() }.encode(&mut transaction);
                 Operation::Put { record: FIRST_NAMED_ID, value: b"1" }.encode(&mut transaction);
-                let result = scope.check_transaction(&transaction, &records, &table, usize::MAX);
+                let result =
+                    scope.check_transaction(&transaction, &records, &table, usize::MAX, &mut 0);
                 format!("{result:?}").replace(key, "KEY")
             });
             assert_eq!(present, absent);

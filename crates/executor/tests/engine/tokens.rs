@@ -15,7 +15,7 @@ fn create_scope(index: usize) -> Scope {
     TokenOptions::from_rules([Rule::put(key.clone())]).to_scope().unwrap()
 }
 
-fn create_player_open(assignment: Assignment, slot: SlotIndex, scope: Scope) -> Open {
+pub fn create_player_open(assignment: Assignment, slot: SlotIndex, scope: Scope) -> Open {
     let access = Access::Writer { origin: assignment.origin, slot, scope };
     let token = sign_token(&get_owner_key(), access, Height::MAX);
     let writer = Some(SlotClaim { slot, ..create_claim(1, 1) });

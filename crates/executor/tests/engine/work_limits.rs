@@ -8,6 +8,7 @@ use leasehold_protocol::*;
 
 use crate::client::*;
 use crate::fixture::*;
+use crate::tokens::create_player_open;
 
 #[test]
 fn frames_of_one_read_share_one_turn() {
@@ -47,4 +48,43 @@ fn large_update_waits_for_other_clients_and_closes_the_subscribers_beyond_its_li
         let expected = (index >= served_count).then_some(CloseReason::Error(Error::SlowConsumer));
         assert_eq!(find_close_reason(response), expected, "{index}");
     }
+}
+
+#[test]
+fn turn_counts_the_keys_that_the_check_of_a_growing_put_compares() {
+    const PUT_COUNT: u64 = 100;
+    let mut fixture = Fixture::new();
+    let prefixes = KeyList::new(["m/units/"]).unwrap();
+    let assignment = fixture.delegate_with(Delegate { prefixes, ..create_delegate("m", 1) });
+    let keys = Vec::from_iter((0..800).map(|index| format!("m/units/{index}")));
+    let mut creation = Vec::new();
+    KeyPreamble { names: keys.iter().map(String::as_str).collect(), ..KeyPreamble::default() }
+        .encode(&mut creation);
+    (FIRST_NAMED_ID..).take(keys.len()).for_each(|id| creation.extend(encode_put(id, b"1")));
+    let mut owner = fixture.open_writer(assignment);
+    fixture.apply(&mut owner, &creation).unwrap();
+    fixture.run_blocks(5);
+
+    let prefixes = (0..64).map(|index| format!("m/units/x{index}")).collect();
+    let rule = Rule::put(KeySet { keys: vec!["m/0".to_owned()], prefixes });
+    let scope = TokenOptions::from_rules([rule]).to_scope().unwrap();
+    let player = fixture.open_channel(create_player_open(assignment, 1, scope)).unwrap().0;
+    let puts =
+        Vec::from_iter((0..PUT_COUNT).map(|index| encode_put(0, &vec![0; 100 + index as usize])));
+    let requests =
+        Vec::from_iter((puts.iter().zip(1..)).map(|(operations, number)| ExecutorRequest::Apply {
+            channel: 0,
+            number,
+            operations,
+        }));
+    let find_last_number = |fixture: &mut Fixture| {
+        fixture.receive_responses(player.connection).into_iter().rev().find_map(|it| match it {
+            Response::Applied { number, .. } => Some(number),
+            _ => None,
+        })
+    };
+    fixture.send_requests(player.connection, &requests);
+    assert_eq!(find_last_number(&mut fixture), Some(1));
+    fixture.run_blocks(1);
+    assert_eq!(find_last_number(&mut fixture), Some(PUT_COUNT));
 }

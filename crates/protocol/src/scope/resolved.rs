@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use smallvec::{SmallVec, smallvec};
 
 use super::{Action, KeySet, ReadFilter, Scope};
-use crate::limits::MAX_RECORDS;
+use crate::limits::{MAX_RECORDS, MAX_SCOPE_RULES};
 use crate::{
     Error, FIRST_NAMED_ID, KeyBinding, KeyIdentity, KeyList, KeyTable, Operation, RecordId,
     RecordIndex, RecordSet, check_limit, decode_operations, integers_overlap, sort_items,
@@ -18,6 +18,11 @@ const OWNER_RESERVE_DIVISOR: usize = 8;
 /// What a record under an owned prefix counts toward `Scope::max_bytes`, besides its key and value.
 /// It keeps one token from taking most of the delegation's records.
 const CREATED_RECORD_BYTES: usize = 64;
+
+/// The work of comparing a key's text with one prefix or one list of keys, in nanoseconds.
+const COMPARISON_WORK: usize = 16;
+/// The same for testing one rule against an operation.
+const RULE_WORK: usize = 2;
 
 /// A [`Scope`] that is prepared for the original keys of one name.
 #[derive(Clone, Debug)]
@@ -37,6 +42,24 @@ enum ResolvedAction {
     AddAnywhere,
     Transfer { offset: u32, targets: Members, target_offset: u32 },
 }
+
+impl ResolvedAction {
+    #[inline]
+    fn get_targets(&self) -> Option<&Members> {
+        match self {
+            Self::Transfer { targets, .. } => Some(targets),
+            _ => None,
+        }
+    }
+}
+
+/// The rules that have one key: bit `index` stands for the rule with that index.
+#[derive(Clone, Copy, Default)]
+struct RuleMatch {
+    as_key: u64,
+    as_target: u64,
+}
+const _: () = assert!(MAX_SCOPE_RULES <= u64::BITS as usize);
 
 /// A [`KeySet`] that answers for an original key without comparing text.
 #[derive(Clone, Debug)]
@@ -75,6 +98,11 @@ impl Members {
         self.set.keys.binary_search_by(|listed| listed.as_str().cmp(key)).is_ok()
             || self.set.prefixes.iter().any(|prefix| key.starts_with(prefix))
     }
+
+    /// Returns the most that `contains_text` makes.
+    fn count_comparisons(&self) -> usize {
+        (usize::BITS - self.set.keys.len().leading_zeros()) as usize + self.set.prefixes.len()
+    }
 }
 
 impl Scope {
@@ -109,23 +137,37 @@ impl ResolvedScope {
     }
 
     /// Checks that the scope allows all of `transaction`, and the size that it would give to
-    /// `records`. `max_bytes` is the delegation's limit.
+    /// `records`. `max_bytes` is the delegation's limit. Adds an estimate of the check's time in
+    /// nanoseconds to `work`, because a small transaction can take long.
     pub fn check_transaction(
         &self,
         transaction: &[u8],
         records: &RecordSet,
         table: &KeyTable,
         max_bytes: usize,
+        work: &mut usize,
     ) -> Result<(), Error> {
         let binding = &KeyBinding::new(transaction, table, false)?;
         let mut pending = PendingRecords { records, table, binding, lengths: BTreeMap::new() };
+        *work += self.estimate_work(table, binding.count_names() + binding.get_released().len());
+        // Each name is compared once, however many operations use it.
+        let named: SmallVec<[_; 8]> = (FIRST_NAMED_ID..)
+            .take(binding.count_names())
+            .map(|id| pending.identify_id(id))
+            .map(|key| (self.match_rules(key), self.is_readable(key)))
+            .collect();
+        let find_named = |id: RecordId| named.get(usize::from(id.checked_sub(FIRST_NAMED_ID)?));
+        let match_id = |id| {
+            find_named(id).map_or_else(|| self.match_rules(KeyIdentity::Original(id)), |it| it.0)
+        };
         for operation in decode_operations(binding.operations) {
             let operation = operation?;
+            let id = operation.get_header().1;
+            *work += RULE_WORK * self.rules.len();
             let is_allowed = match operation.is_guard() {
-                true => self.get_read_filter().is_none_or(|ReadFilter(readable)| {
-                    readable.contains(pending.identify_id(operation.get_header().1))
-                }),
-                false => self.allows_operation(&operation, &pending),
+                true => find_named(id)
+                    .map_or_else(|| self.is_readable(KeyIdentity::Original(id)), |it| it.1),
+                false => self.allows_operation(&operation, match_id),
             };
             if !is_allowed {
                 return Err(create_scope_error(&operation, &pending));
@@ -134,20 +176,38 @@ impl ResolvedScope {
         }
         for &index in binding.get_released() {
             let key = pending.identify_index(index);
-            if !self.iterate_actions(key).any(|action| matches!(action, ResolvedAction::Release)) {
+            let mut actions = self.iterate_actions(self.match_rules(key));
+            if !actions.any(|(_, action)| matches!(action, ResolvedAction::Release)) {
                 let key = table.get_text(key);
                 return Err(Error::Unauthorized(format!(
                     "the token does not allow releasing key {key:?}"
                 )));
             }
         }
-        if pending.lengths.is_empty() { Ok(()) } else { self.check_growth(&pending, max_bytes) }
+        if pending.lengths.is_empty() {
+            return Ok(());
+        }
+        self.check_growth(&pending, max_bytes, work)
+    }
+
+    /// Returns the work of comparing the text of `key_count` keys with the whole scope.
+    #[inline]
+    fn estimate_work(&self, table: &KeyTable, key_count: usize) -> usize {
+        if key_count == 0 {
+            return 0;
+        }
+        let rule_sets =
+            self.rules.iter().flat_map(|(set, action)| [Some(set), action.get_targets()]);
+        let sets = rule_sets.flatten().chain(self.get_read_filter().map(|filter| &filter.0));
+        let comparison_count: usize = sets.map(Members::count_comparisons).sum();
+        key_count * (comparison_count + table.iterate_prefixes().count()) * COMPARISON_WORK
     }
 
     fn check_growth(
         &self,
         pending: &PendingRecords<'_, '_>,
         max_bytes: usize,
+        work: &mut usize,
     ) -> Result<(), Error> {
         let PendingRecords { records, table, binding, .. } = pending;
         let indexes = 0..(records.len() + binding.get_new_key_count()) as RecordIndex;
@@ -169,6 +229,7 @@ impl ResolvedScope {
         if growth.is_none() && pending.compute_growth(is_own).is_none() {
             return Ok(());
         }
+        *work += self.estimate_work(table, indexes.len());
         let own_records = indexes.clone().filter(is_own);
         check_limit(
             "the size in bytes of the records that the token may put, which its max_bytes limits,",
@@ -191,18 +252,43 @@ impl ResolvedScope {
     }
 
     #[inline]
-    fn iterate_actions(&self, key: KeyIdentity<'_>) -> impl Iterator<Item = &ResolvedAction> {
-        self.rules.iter().filter(move |(set, _)| set.contains(key)).map(|(_, action)| action)
+    fn is_readable(&self, key: KeyIdentity<'_>) -> bool {
+        self.get_read_filter().is_none_or(|ReadFilter(readable)| readable.contains(key))
+    }
+
+    #[inline]
+    fn match_rules(&self, key: KeyIdentity<'_>) -> RuleMatch {
+        let mut matched = RuleMatch::default();
+        for (index, (set, action)) in self.rules.iter().enumerate() {
+            let is_target = action.get_targets().is_some_and(|targets| targets.contains(key));
+            matched.as_key |= u64::from(set.contains(key)) << index;
+            matched.as_target |= u64::from(is_target) << index;
+        }
+        matched
+    }
+
+    /// Yields the action of each rule in `matched.as_key`, with the rule's index.
+    #[inline]
+    fn iterate_actions(
+        &self,
+        matched: RuleMatch,
+    ) -> impl Iterator<Item = (usize, &ResolvedAction)> {
+        let actions = self.rules.iter().map(|(_, action)| action).enumerate();
+        actions.filter(move |(index, _)| matched.as_key >> index & 1 == 1)
     }
 
     #[inline]
     fn allows_operation(
         &self,
         operation: &Operation<'_>,
-        pending: &PendingRecords<'_, '_>,
+        match_id: impl Fn(RecordId) -> RuleMatch,
     ) -> bool {
-        let mut actions = self.iterate_actions(pending.identify_id(operation.get_header().1));
-        actions.any(|action| match (action, *operation) {
+        let target_rules = match *operation {
+            Operation::Transfer { target, .. } => match_id(target).as_target,
+            _ => 0,
+        };
+        let mut actions = self.iterate_actions(match_id(operation.get_header().1));
+        actions.any(|(index, action)| match (action, *operation) {
             (&ResolvedAction::Patch { start, end }, Operation::Patch { offset, bytes, .. }) => {
                 start <= offset as usize && bytes.len() as u64 + u64::from(offset) <= end as u64
             }
@@ -214,12 +300,9 @@ impl ResolvedScope {
                 Operation::Add { offset, delta, .. },
             ) => offset == allowed && delta.signum() != -sign,
             (
-                ResolvedAction::Transfer { offset: from, targets, target_offset: to },
-                Operation::Transfer { offset, target, target_offset, .. },
-            ) => {
-                (offset, target_offset) == (*from, *to)
-                    && targets.contains(pending.identify_id(target))
-            }
+                ResolvedAction::Transfer { offset: from, target_offset: to, .. },
+                Operation::Transfer { offset, target_offset, .. },
+            ) => (offset, target_offset) == (*from, *to) && target_rules >> index & 1 == 1,
             _ => false,
         })
     }

@@ -183,17 +183,21 @@ impl Authorization {
         check_limit("the number of observers", count, limit)
     }
 
-    /// Applies the token's rate limit and scope. A transaction that passes may still fail.
+    /// Applies the token's rate limit and scope. A transaction that passes may still fail. Adds
+    /// its work to `work_bytes`.
     #[inline(always)]
     pub fn admit_transaction(
         &self,
         limiter: &mut RateLimiter,
         proposal: &Proposal<'_>,
         now: Time,
+        work_bytes: &mut usize,
     ) -> Result<(), Error> {
         match &self.restriction {
             None => Ok(()),
-            Some(restriction) => self.admit_restricted(restriction, limiter, proposal, now),
+            Some(restriction) => {
+                self.admit_restricted(restriction, limiter, proposal, now, work_bytes)
+            }
         }
     }
 
@@ -204,6 +208,7 @@ impl Authorization {
         limiter: &mut RateLimiter,
         &Proposal { operations, is_finish, records, keys, max_value_bytes }: &Proposal<'_>,
         now: Time,
+        work_bytes: &mut usize,
     ) -> Result<(), Error> {
         let (Some(scope), Some(resolved)) =
             (self.verified.token.access.get_scope(), &restriction.scope)
@@ -218,7 +223,7 @@ impl Authorization {
             let error = || Error::Unauthorized("the token does not allow calls".to_owned());
             return scope.may_call.then_some(()).ok_or_else(error);
         }
-        resolved.check_transaction(operations, records, keys, max_value_bytes)
+        resolved.check_transaction(operations, records, keys, max_value_bytes, work_bytes)
     }
 
     /// Charges a snapshot of `byte_count` bytes to the token's rate limit.

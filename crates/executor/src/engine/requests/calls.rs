@@ -47,7 +47,15 @@ impl Turn<'_> {
         let (index, address, now) = (channel.delegation, self.get_address(id), self.now);
         let (mut writer, programs) =
             (self.delegations.borrow_for_writing(index), &mut *self.programs);
-        admit_submission(self.channels, address, &writer, submission, &self.refusal, now)?;
+        admit_submission(
+            self.channels,
+            address,
+            &writer,
+            submission,
+            &self.refusal,
+            now,
+            work_bytes,
+        )?;
         let start = programs.admit_input((index, writer.delegation), now)?;
 
         let slot = writer.delegation.machine.get_slots()[usize::from(position)].get_index();

@@ -218,6 +218,7 @@ impl Turn<'_> {
                     &Submission { number, operations, result },
                     &self.refusal,
                     self.now,
+                    work_bytes,
                 )
             {
                 break Some(error);
@@ -342,6 +343,7 @@ pub(in crate::engine) fn admit_submission(
     submission: &Submission<'_>,
     refusal: &Option<Error>,
     now: Time,
+    work_bytes: &mut usize,
 ) -> Result<(), Error> {
     let is_congested = channels.is_congested(writer.delegation);
     let Channels { connections, tokens, .. } = channels;
@@ -363,5 +365,5 @@ pub(in crate::engine) fn admit_submission(
         keys: machine.get_keys(),
         max_value_bytes: writer.budget.get_max_delegation_bytes(),
     };
-    channel.authorization.admit_transaction(&mut tokens.limiter, &proposal, now)
+    channel.authorization.admit_transaction(&mut tokens.limiter, &proposal, now, work_bytes)
 }
