@@ -10,7 +10,7 @@
 - **Rejected.** Retaining fewer states breaks the 40 blocks of watches and feeds. Storing differences needs records that are not contiguous, in every reader.
 - **Cost.** With the default limit, a checkpoint of a 512 KiB delegation spends 2.2 writes of credit instead of 0.02. With a limit of 512 MiB it spends 69.
   Final checkpoints are priced by time only, so a mass revoke is not slowed by a low limit. `FeedBlock` has a new field.
-- **Not covered.** Uncharged payments and the cleanup have fixed quotas, which do not shrink with `max_state_bytes`. A checkpoint that has only a fence retains nothing, and is not priced. A block may always copy the
+- **Not covered.** Uncharged payments and the cleanup are [bug 181](bug-181-payments-ignore-state-limit.md). A checkpoint that has only a fence retains nothing, and is not priced. A block may always copy the
   3.2 MB that it can carry. So the docs ask for at least 1 GiB of memory.
 - **Tests.** `spends_credit_on_the_bytes_that_the_ledger_copies_for_a_small_patch` (executor), `limits_the_bytes_that_small_writes_to_large_records_copy`
   (ledger-core), and the case `stress/small-patches-exhaust-ledger-memory`.

@@ -1,14 +1,20 @@
 //! How many bytes of the state one block may copy.
 //!
 //! A change copies whole records and pages, and a node keeps the originals for as long as it
-//! retains the block. The quotas keep those below three quarters of `max_state_bytes`.
+//! retains the block. The quotas of checkpoints and transactions keep those below three quarters of
+//! `max_state_bytes`. Uncharged payments and the cleanup add at most an eighth each.
 
+use leasehold_protocol::BlockVersion;
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, MAX_CHECKPOINT_COPY_BYTES};
 
 use crate::State;
 
 /// Also counts the blocks that are not published yet, or not freed yet.
 const RETAINED_BLOCKS: u64 = FEED_RETENTION_BLOCKS + 4;
+/// The size of a page of small records.
+pub(crate) const PAGE_BYTES: usize = 4096;
+/// Keeps payments and the cleanup going under any limit.
+const MIN_BLOCK_PAGES: usize = 1024;
 
 /// Bytes per block.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +35,16 @@ impl State {
             byte_count.min(MAX_CHECKPOINT_COPY_BYTES).max(min_bytes)
         };
         CopyQuotas { checkpoint_bytes: compute_quota(2), transaction_bytes: compute_quota(4) }
+    }
+
+    /// Lowers a block's quota of `page_count` steps, each of which can copy a page, to what
+    /// `max_state_bytes` allows.
+    pub(crate) fn limit_page_quota(&self, page_count: usize) -> usize {
+        if !self.uses_rules_of(BlockVersion::Five) {
+            return page_count;
+        }
+        let max_count = self.header.max_state_bytes / 8 / RETAINED_BLOCKS / PAGE_BYTES as u64;
+        (max_count.min(page_count as u64) as usize).max(MIN_BLOCK_PAGES)
     }
 
     /// Returns a running total of the record pages that changes have copied from earlier states.

@@ -37,6 +37,12 @@ struct Flow<T> {
     retry_time: Time,
 }
 
+impl<T> Flow<T> {
+    fn new() -> Self {
+        Self { items: VecDeque::new(), write_count: 0, retry_time: Time::ZERO }
+    }
+}
+
 pub(super) struct FairQueue<T> {
     block_writes: u32,
     flows: BTreeMap<PrincipalId, Flow<T>>,
@@ -76,11 +82,7 @@ impl<T> FairQueue<T> {
         write_count: u32,
         item: T,
     ) -> Vec<Rejected<T>> {
-        let flow = self.flows.entry(principal).or_insert_with(|| Flow {
-            items: VecDeque::new(),
-            write_count: 0,
-            retry_time: Time::ZERO,
-        });
+        let flow = self.flows.entry(principal).or_insert_with(Flow::new);
         let start_tag = flow.items.back().map_or(0, |last| last.finish_tag).max(self.virtual_time);
         let finish_tag = start_tag + u64::from(write_count);
         if flow.items.is_empty() {
@@ -123,11 +125,11 @@ impl<T> FairQueue<T> {
     }
 
     /// Removes the next item in fair order that `allowance` permits, among the principals for
-    /// which `is_admitted` holds.
+    /// whose first item `is_admitted` holds.
     pub fn pop_item(
         &mut self,
         allowance: Allowance,
-        is_admitted: impl Fn(PrincipalId) -> bool,
+        is_admitted: impl Fn(&Queued<T>) -> bool,
     ) -> Option<Queued<T>> {
         if allowance.write_count == 0 || self.total_failed_writes >= 2 * self.block_writes {
             return None;
@@ -139,7 +141,8 @@ impl<T> FairQueue<T> {
             self.flows[principal].items[0].write_count <= allowance.write_count
         };
         let principals = self.heads.iter().map(|(_, principal)| *principal);
-        let mut candidates = principals.filter(|it| may_fail(it) && is_admitted(*it));
+        let mut candidates =
+            principals.filter(|it| may_fail(it) && is_admitted(&self.flows[it].items[0]));
         let principal = if allowance.may_skip {
             candidates.find(fits)
         } else {
@@ -157,6 +160,18 @@ impl<T> FairQueue<T> {
         }
         self.virtual_time = self.virtual_time.max(queued.finish_tag);
         Some(queued)
+    }
+
+    /// Undoes the `pop_item` that returned `queued`.
+    pub fn restore_item(&mut self, queued: Queued<T>) {
+        let flow = self.flows.entry(queued.principal).or_insert_with(Flow::new);
+        if let Some(next) = flow.items.front() {
+            self.heads.remove(&(next.finish_tag, queued.principal));
+        }
+        self.heads.insert((queued.finish_tag, queued.principal));
+        flow.write_count += queued.write_count;
+        self.write_count += queued.write_count;
+        flow.items.push_front(queued);
     }
 
     pub fn record_failure(&mut self, principal: PrincipalId, write_count: u32) {

@@ -125,13 +125,16 @@ impl Builder {
     fn serve_queue(&mut self, block: &mut OpenBlock, class: Class, allowance: Allowance) -> u32 {
         let Some(queue) = self.queues.get_mut(&class) else { return 0 };
         let mut rest = allowance;
-        while let Some(queued) = queue.pop_item(rest, |it| self.meter.admits_flow((class, it))) {
+        while let Some(queued) =
+            queue.pop_item(rest, |it| self.meter.admits_flow((class, it.principal), &it.item.id))
+        {
             let remaining_writes = block.pending.get_remaining_writes();
-            let old_copied_bytes = block.pending.get_state().get_copied_bytes();
-            let start_time = self.meter.read_cpu_time();
-            let result = block.pending.apply_transaction(&queued.item);
-            let copied_bytes = block.pending.get_state().get_copied_bytes() - old_copied_bytes;
-            self.meter.charge_flow((class, queued.principal), start_time, copied_bytes);
+            let flow = (class, queued.principal);
+            let Some(result) = self.meter.apply_transaction(flow, &mut block.pending, &queued.item)
+            else {
+                queue.restore_item(queued);
+                continue;
+            };
             if result.is_err() {
                 queue.record_failure(queued.principal, queued.write_count);
             }

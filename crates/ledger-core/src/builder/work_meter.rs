@@ -3,12 +3,15 @@
 //! A transaction's writes bound neither: it may fail, or change one byte of each of many large
 //! records. So the leader measures each execution, and charges the result as a debt that later
 //! blocks repay. Only the choice of transactions depends on this, so followers need no meter.
+//!
+//! A few large copies can take many blocks to repay. Meanwhile a reserve admits the transactions
+//! that a trial shows to be small, so that one principal's debt does not stop the others.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leasehold_ledger_state::State;
-use leasehold_protocol::{PrincipalId, Time};
+use leasehold_ledger_state::{PendingBlock, State};
+use leasehold_protocol::{Error, PrincipalId, Receipt, SignedTransaction, Time, TransactionId};
 
 use crate::Class;
 
@@ -57,8 +60,15 @@ impl Bucket {
     }
 
     fn admits_flow(&self, flow: FlowId) -> bool {
-        self.total_debt < self.max_total_debt
-            && self.debts.get(&flow).is_none_or(|debt| *debt < self.get_flow_quota())
+        !self.is_full() && self.is_within_quota(flow)
+    }
+
+    fn is_full(&self) -> bool {
+        self.total_debt >= self.max_total_debt
+    }
+
+    fn is_within_quota(&self, flow: FlowId) -> bool {
+        self.debts.get(&flow).is_none_or(|debt| *debt < self.get_flow_quota())
     }
 
     fn charge_flow(&mut self, flow: FlowId, amount: u64) {
@@ -71,11 +81,22 @@ pub(super) struct WorkMeter {
     read_cpu_clock: CpuClock,
     cpu_nanoseconds: Bucket,
     copied_bytes: Bucket,
+    /// Also counts what is copied while `copied_bytes` is full. It gets a quarter of the quota, so
+    /// that bucket still drains.
+    reserve_bytes: Bucket,
+    /// The last transaction of each flow that did not fit the reserve, with the bytes of its trial.
+    deferred_copies: BTreeMap<FlowId, (TransactionId, u64)>,
 }
 
 impl WorkMeter {
     pub fn new(read_cpu_clock: CpuClock) -> Self {
-        Self { read_cpu_clock, cpu_nanoseconds: Bucket::default(), copied_bytes: Bucket::default() }
+        Self {
+            read_cpu_clock,
+            cpu_nanoseconds: Bucket::default(),
+            copied_bytes: Bucket::default(),
+            reserve_bytes: Bucket::default(),
+            deferred_copies: BTreeMap::new(),
+        }
     }
 
     pub fn begin_block(&mut self, state: &State) {
@@ -84,21 +105,52 @@ impl WorkMeter {
         let copy_quota = state.get_copy_quotas().transaction_bytes;
         let burst_bytes = (COPY_BURST_BLOCKS * copy_quota).max(MIN_COPY_BURST_BYTES);
         self.copied_bytes.begin_block(copy_quota, burst_bytes);
+        self.reserve_bytes.begin_block(copy_quota / 4, burst_bytes / 8);
     }
 
-    pub fn admits_flow(&self, flow: FlowId) -> bool {
-        self.cpu_nanoseconds.admits_flow(flow) && self.copied_bytes.admits_flow(flow)
+    /// `id` is that of the flow's next transaction.
+    pub fn admits_flow(&self, flow: FlowId, id: &TransactionId) -> bool {
+        let may_use_reserve = || {
+            let deferred = self.deferred_copies.get(&flow).filter(|(other, _)| other == id);
+            self.reserve_bytes.admits_flow(flow)
+                && deferred.is_none_or(|&(_, byte_count)| self.fits_reserve(byte_count))
+        };
+        self.cpu_nanoseconds.admits_flow(flow)
+            && self.copied_bytes.is_within_quota(flow)
+            && (!self.copied_bytes.is_full() || may_use_reserve())
     }
 
-    pub fn read_cpu_time(&self) -> Time {
-        (self.read_cpu_clock)()
+    /// A transaction takes at most half of what is free, so it leaves room for a smaller one.
+    fn fits_reserve(&self, byte_count: u64) -> bool {
+        self.reserve_bytes.total_debt + 2 * byte_count <= self.reserve_bytes.max_total_debt
     }
 
-    /// `start_time` is the result of `read_cpu_time` before the transaction's execution.
-    pub fn charge_flow(&mut self, flow: FlowId, start_time: Time, copied_bytes: u64) {
-        let cpu_time = self.read_cpu_time() - start_time;
+    /// Runs a transaction that `admits_flow` has admitted, and charges its flow. Returns `None` if it
+    /// is too large for the reserve. `admits_flow` then refuses it until the debt has fallen.
+    pub fn apply_transaction(
+        &mut self,
+        flow: FlowId,
+        block: &mut PendingBlock,
+        signed: &SignedTransaction,
+    ) -> Option<Result<Receipt, Error>> {
+        let start_time = (self.read_cpu_clock)();
+        let old_copied_bytes = block.get_state().get_copied_bytes();
+        let uses_reserve = self.copied_bytes.is_full();
+        let result = match uses_reserve.then(|| block.measure_copied_bytes(signed)) {
+            Some(byte_count) if !self.fits_reserve(byte_count) => {
+                self.deferred_copies.insert(flow, (signed.id, byte_count));
+                None
+            }
+            _ => Some(block.apply_transaction(signed)),
+        };
+        let cpu_time = (self.read_cpu_clock)() - start_time;
         self.cpu_nanoseconds.charge_flow(flow, cpu_time.as_nanos() as u64);
+        let copied_bytes = block.get_state().get_copied_bytes() - old_copied_bytes;
         self.copied_bytes.charge_flow(flow, copied_bytes);
+        if uses_reserve {
+            self.reserve_bytes.charge_flow(flow, copied_bytes);
+        }
+        result
     }
 }
 

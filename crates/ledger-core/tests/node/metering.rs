@@ -6,7 +6,9 @@ use std::time::Duration;
 use leasehold_consensus::Event;
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
 use leasehold_protocol::wire::LedgerRequest;
-use leasehold_protocol::{Body, KeyList, Operation, QuotaChange, Time};
+use leasehold_protocol::{
+    Body, KeyList, Operation, Permission, PrincipalChange, QuotaChange, Time,
+};
 
 use crate::fixture::*;
 
@@ -73,6 +75,45 @@ fn limits_the_bytes_that_small_writes_to_large_records_copy() {
         copied_bytes += (record_count * MAX_RECORD_BYTES) as u64;
     }
     assert!((MAX_STATE_BYTES / 8..MAX_STATE_BYTES / 4).contains(&copied_bytes), "{copied_bytes}");
+}
+
+#[test]
+fn serves_small_transactions_while_other_principals_owe_the_whole_copy_burst() {
+    const SHOPS: [usize; 4] = [3, 4, 5, 6];
+    let mut node = Node::start_leading();
+    for shop in SHOPS {
+        let changes = vec![
+            PrincipalChange::AddKey(get_key(shop).get_public_key()),
+            PrincipalChange::Grant(Permission::Write(String::new())),
+        ];
+        node.submit_body(ALICE, Body::Administer { principal: format!("shop-{shop}"), changes });
+    }
+    let keys = Vec::from_iter((0..1000).map(|index| format!("large/{index}")));
+    for keys in keys.chunks(5) {
+        keys.iter().for_each(|key| node.submit_body(ALICE, create_write(key, &[0; 65_000])));
+        node.run_block();
+    }
+    node.submit_body(ALICE, Body::SetQuota(QuotaChange::Chain(512 << 20)));
+    node.run_block();
+    assert_eq!(count_responses(&mut node, ALICE, "receipt"), SHOPS.len() + keys.len() + 1);
+
+    // Each write copies 65 MB. Three exceed the burst by what 18 blocks repay.
+    let mut operations = Vec::new();
+    (0..1000)
+        .for_each(|record| Operation::Add { record, offset: 0, delta: 1 }.encode(&mut operations));
+    let write = Body::Write { keys: KeyList::new(keys).unwrap(), operations: operations.into() };
+    let mut large_write_indexes = Vec::new();
+    for index in 0..30 {
+        if let Some(&shop) = SHOPS.get(index) {
+            let transaction = node.sign_body(shop, write.clone());
+            node.send_request(ALICE, LedgerRequest::Submit { id: shop as u64, transaction });
+        }
+        node.submit_body(BOB, create_write("b", b"1"));
+        node.run_block();
+        assert_eq!(node.take_kinds(BOB), ["receipt"], "block {index}");
+        large_write_indexes.extend(vec![index; count_responses(&mut node, ALICE, "receipt")]);
+    }
+    assert!(matches!(large_write_indexes[..], [0, 1, 2, (20..)]), "{large_write_indexes:?}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::records::{RecordWrite, decode_lock};
 use crate::tables::archive::is_terminal;
 use crate::tables::tasks::Task;
 
-/// About 2 ms of work, and the keys of 200 matches a second.
+/// About 2 ms of work, and the keys of 200 matches a second. A low `max_state_bytes` lowers it.
 const BASE_QUOTA: usize = 4096;
 const UNIT_BYTES: usize = 1024;
 /// The entries that one task removes from a range.
@@ -53,7 +53,7 @@ impl PendingBlock {
     }
 
     pub(super) fn run_cleanup(&mut self) {
-        let mut quota = BASE_QUOTA + self.created_work;
+        let mut quota = self.state.limit_page_quota(BASE_QUOTA) + self.created_work;
         for task in Task::ALL.into_iter().take_while(|task| !matches!(task, Task::Settle)) {
             while quota > 0
                 && let Some(subject) = self.take_due_task(task)

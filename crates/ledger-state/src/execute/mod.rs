@@ -130,7 +130,7 @@ impl PendingBlock {
                 parent_hash: None,
                 transactions: Vec::new(),
             },
-            payment_quota: state.get_payment_quota(),
+            payment_quota: state.limit_page_quota(state.get_payment_quota()),
             prerequisite_quota: state.get_payment_quota(),
             rewritten_page_count: 0,
             prefix_key_count: 0,
@@ -188,6 +188,15 @@ impl PendingBlock {
     /// duplicate, for which the original receipt is returned. The signature is not checked.
     pub fn apply_transaction(&mut self, signed: &SignedTransaction) -> Result<Receipt, Error> {
         self.apply_transactions(&[signed]).pop().expect("each transaction has a result")
+    }
+
+    /// Returns at least what `apply_transaction` would add to [`State::get_copied_bytes`]. It takes
+    /// as long as that, but retains no memory.
+    pub fn measure_copied_bytes(&self, signed: &SignedTransaction) -> u64 {
+        let mut trial = self.create_trial();
+        // A transaction that fails can copy too.
+        drop(trial.apply_transaction(signed));
+        trial.state.get_copied_bytes() - self.state.get_copied_bytes()
     }
 
     /// Has the results of `apply_transaction` on each, but applies their deltas in parallel.

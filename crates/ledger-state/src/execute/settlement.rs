@@ -24,7 +24,7 @@ use crate::tables::tasks::Task;
 /// A payment takes 2 to 5 µs.
 const BLOCK_PAYMENTS: usize = 8192;
 /// A payment rewrites its whole record, so it counts once more for each of these.
-pub(super) const PAYMENT_PAGE_BYTES: usize = 4096;
+pub(super) const PAYMENT_PAGE_BYTES: usize = crate::copy_quotas::PAGE_BYTES;
 /// The refunds that one transaction may run before its own operations. It covers the refunds and
 /// the deposits of two delegations, and bounds the work of a transaction that is then refused.
 const TRANSACTION_PAYMENTS: usize = 4 * MAX_REFUNDS;

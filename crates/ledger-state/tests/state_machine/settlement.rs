@@ -189,6 +189,16 @@ fn request_that_abandons_more_refunds_than_it_may_run_succeeds_on_its_retry() {
 
 #[test]
 fn final_credits_to_large_records_are_spread_over_blocks() {
+    // The quota covers 1,024 of these.
+    check_final_credits_per_block(None, 1024, 5);
+}
+
+#[test]
+fn final_credits_copy_less_per_block_under_a_low_state_limit() {
+    check_final_credits_per_block(Some(512 << 20), 128, 40);
+}
+
+fn check_final_credits_per_block(max_state_bytes: Option<u64>, max_count: u64, block_count: u32) {
     const MATCH_COUNT: usize = 40;
     const CREDIT_COUNT: usize = 100;
     let mut ledger = create_funded_ledger();
@@ -207,6 +217,9 @@ fn final_credits_to_large_records_are_spread_over_blocks() {
         games.push(ledger.delegate_keys(&pool, &[&pool]));
         ledger.advance_blocks(1);
     }
+    if let Some(byte_count) = max_state_bytes {
+        ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(byte_count))).unwrap();
+    }
     let finish = |(game, targets): (&Assignment, &[String])| {
         let credits = Vec::from_iter(targets.iter().map(|target| create_credit(0, target, 1)));
         let ending = Ending::FinishedWithCredits {
@@ -219,10 +232,13 @@ fn final_credits_to_large_records_are_spread_over_blocks() {
     ledger.submit_batch(EXECUTOR, ledger.create_commit(games[0].lease, checkpoints)).unwrap();
 
     let mut held_count = targets.len() as u64;
-    for _ in 0..5 {
+    for _ in 0..block_count {
         let previous_count = std::mem::replace(&mut held_count, audit_block(&ledger));
-        // The quota covers 1,024 of these, and the step that exhausts it is completed.
-        assert!(previous_count - held_count <= 1024 + CREDIT_COUNT as u64, "{held_count} are held");
+        // The step that exhausts the quota is completed.
+        assert!(
+            previous_count - held_count <= max_count + CREDIT_COUNT as u64,
+            "{held_count} are held"
+        );
         ledger.advance_blocks(1);
     }
     assert_eq!(held_count, 0);
