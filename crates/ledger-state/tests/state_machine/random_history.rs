@@ -20,6 +20,8 @@ struct History {
     ledger: Ledger,
     pending: PendingBlock,
     model: Model,
+    /// Every other terminal delegation was abandoned.
+    finished_numbers: BTreeSet<DelegationNumber>,
     /// How often each rare path was taken.
     coverage: BTreeMap<&'static str, u32>,
 }
@@ -33,6 +35,7 @@ impl History {
             pending: ledger.state.begin_block(),
             ledger,
             model: Model::default(),
+            finished_numbers: BTreeSet::new(),
             coverage: BTreeMap::new(),
         }
     }
@@ -195,7 +198,10 @@ impl History {
         self.model.delegations.get_mut(&number).unwrap().sequence += 1;
         match ending {
             None => {}
-            Some(Ending::Finished { .. }) => self.model.set_status(number, Status::Terminal),
+            Some(Ending::Finished { .. }) => {
+                self.finished_numbers.insert(number);
+                self.model.set_status(number, Status::Terminal);
+            }
             Some(_) => self.follow_hand_back(number),
         }
     }
@@ -247,16 +253,28 @@ impl History {
             result.unwrap();
             let height = self.model.height;
             self.model.delegations.get_mut(&number).unwrap().revoke_height.get_or_insert(height);
+        } else {
+            assert_eq!(result, Err(Error::StaleDelegation(number)));
         }
     }
 
     fn submit_close(&mut self) {
         let Some((number, row)) = self.choose_delegation(is_resumable) else { return };
-        let result = self.submit(OWNER, Body::Close(vec![number]));
-        if is_resumable(row.status) {
-            result.unwrap();
-            self.model.set_status(number, Status::Terminal);
-        }
+        let result = self.submit(OWNER, Body::Close(vec![number])).map(|(_, effect)| effect);
+        let is_finished = self.finished_numbers.contains(&number);
+        let reason = match row.status {
+            Status::Resumable { .. } | Status::Terminal if !is_finished => {
+                assert_eq!(result, Ok(Effect::Batch { failures: Vec::new() }));
+                if is_resumable(row.status) {
+                    self.model.set_status(number, Status::Terminal);
+                }
+                return;
+            }
+            Status::Active => "it is still active",
+            Status::Continued => "continues it",
+            _ => "it finished",
+        };
+        assert_matches!(&result, Err(Error::Invalid(message)) if message.contains(reason));
     }
 
     fn compare_records(&self) {
