@@ -44,7 +44,11 @@ async function resolveHost(name: string, hints?: number): Promise<LookupAddress[
 const lookUpHost: LookupFunction = (name, { hints }, callback) => {
   resolveHost(name, hints).then(
     (addresses) => {
-      callback(null, addresses);
+      // Node keeps the first address that accepts TCP, also if its handshake then fails. Each
+      // timeout gets a turn before the next address comes first.
+      const round = Math.floor(getHost(name).failureCount / ATTEMPT_TIMEOUTS_MS.length);
+      const index = round % addresses.length;
+      callback(null, [...addresses.slice(index), ...addresses.slice(0, index)]);
     },
     (error: unknown) => {
       callback(error as NodeJS.ErrnoException, []);

@@ -55,3 +55,49 @@ test("a browser attempts no WebSocket to a failing server until it answers a req
   isReachable = true;
   assert.equal(await attemptConnection(), true);
 });
+
+test("a browser with createSocket probes the URL that its WebSockets fail on", async (context) => {
+  let socketCount = 0;
+  const { mock } = context.mock.method(globalThis, "fetch", async () => assert.fail());
+  globalThis.WebSocket = class {
+    constructor(url) {
+      socketCount++;
+      this.url = url;
+      queueMicrotask(() => this.onclose());
+    }
+    close = ignoreError;
+  };
+  const attemptConnections = async (url, createSocket) => {
+    socketCount = 0;
+    for (let count = 0; count < 20; count++)
+      await new Promise((resolve) => {
+        const handleDisconnect = () => resolve(socket.close());
+        const socket = new Socket(url, createSocket, { handleDisconnect });
+      });
+    return socketCount;
+  };
+  const useProxy = () => new WebSocket("ws://proxy.localhost:1/");
+  assert.equal(await attemptConnections("ws://first.localhost:1/", useProxy), 2);
+  assert.equal(mock.calls[0].arguments[0], "http://proxy.localhost:1/");
+  const alternateProxies = () => new WebSocket(`ws://proxy-${socketCount % 2}.localhost:1/`);
+  assert.equal(await attemptConnections("ws://second.localhost:1/", alternateProxies), 20);
+});
+
+test("a Node client starts with another address after repeated failures", async (context) => {
+  const addresses = ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }));
+  context.mock.method(dns.promises, "lookup", async () => addresses);
+  const firstAddresses = [];
+  context.mock.method(net, "connect", ({ host, lookup }) => {
+    const socket = new net.Socket();
+    lookup(host, {}, (_, [{ address }]) => {
+      firstAddresses.push(address.at(-1));
+      socket.destroy(new Error("the handshake failed"));
+    });
+    return socket;
+  });
+  for (let count = 0; count < 7; count++)
+    await new Promise((resolve) =>
+      createNodeSocket("ws://double.localhost:1/").on("error", resolve),
+    );
+  assert.equal(firstAddresses.join(""), "1112221");
+});

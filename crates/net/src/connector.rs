@@ -1,8 +1,9 @@
 //! Outgoing connections.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use rustls::ClientConfig;
@@ -27,11 +28,13 @@ const STAGGER_DURATION: Duration = Duration::from_millis(500);
 pub struct Connector {
     tls: Option<Arc<ClientConfig>>,
     resolver: Arc<Resolver>,
+    /// For each address, the target of the last socket from `connect_socket`.
+    last_targets: Arc<Mutex<HashMap<String, SocketAddr>>>,
 }
 
 impl Connector {
     pub fn new(tls: Option<Arc<ClientConfig>>) -> Self {
-        Self { tls, resolver: Arc::default() }
+        Self { tls, ..Self::default() }
     }
 
     /// Connects to `HOST:PORT`. Every call resolves the host, so a node may change its address.
@@ -54,9 +57,21 @@ impl Connector {
     }
 
     /// For a caller with its own TLS and timeout. The socket is bound to `source`, unless that is
-    /// unspecified or of another address family.
+    /// unspecified or of another address family. Successive calls take the host's addresses in turn.
     pub async fn connect_socket(&self, address: &str, source: IpAddr) -> io::Result<TcpStream> {
-        connect_to_any(self.resolver.resolve_address(address).await?, Some(source)).await
+        let mut targets = self.resolver.resolve_address(address).await?;
+        // The caller's handshake may have failed there, which would otherwise repeat for ever.
+        let last_target = self.lock_last_targets().get(address).copied();
+        if let Some(index) = targets.iter().position(|&target| Some(target) == last_target) {
+            targets.rotate_left(index + 1);
+        }
+        let socket = connect_to_any(targets, |it| connect_to_target(it, Some(source))).await?;
+        self.lock_last_targets().insert(address.to_owned(), socket.peer_addr()?);
+        Ok(socket)
+    }
+
+    fn lock_last_targets(&self) -> MutexGuard<'_, HashMap<String, SocketAddr>> {
+        self.last_targets.lock().expect("no holder of the lock panics")
     }
 
     async fn connect_with_timeout(
@@ -66,7 +81,9 @@ impl Connector {
     ) -> io::Result<Stream> {
         let connection = async {
             let targets = self.resolver.resolve_address(address).await?;
-            tokio::time::timeout(CONNECT_TIMEOUT, self.open_stream(address, targets, identity))
+            let open_stream =
+                |target| self.clone().open_stream(address.to_owned(), target, identity);
+            tokio::time::timeout(CONNECT_TIMEOUT, connect_to_any(targets, open_stream))
                 .await
                 .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
         };
@@ -76,15 +93,15 @@ impl Connector {
     }
 
     async fn open_stream(
-        &self,
-        address: &str,
-        targets: Vec<SocketAddr>,
+        self,
+        address: String,
+        target: SocketAddr,
         identity: Option<NodeIdentity>,
     ) -> io::Result<Stream> {
-        let socket = SignalFreeSocket::new(connect_to_any(targets, None).await?);
+        let socket = SignalFreeSocket::new(connect_to_target(target, None).await?);
         configure_socket(&socket.stream)?;
         let Some(tls) = &self.tls else { return Ok(Stream::new(Either::Left(socket), None)) };
-        let host = parse_server_name(address)?;
+        let host = parse_server_name(&address)?;
         let server_name = identity.map_or_else(|| host.clone(), NodeIdentity::to_server_name);
         let stream = TlsConnector::from(tls.clone()).connect(server_name, socket).await?;
         let stream = Stream::new(Either::Right(Box::new(stream.into())), None);
@@ -96,19 +113,25 @@ impl Connector {
     }
 }
 
-/// Returns the first of overlapping attempts that succeeds, so that a silent address hides no other.
+/// Returns the first of overlapping attempts that succeeds, so that an address which is silent, or
+/// fails the TLS handshake, hides no other.
 /// An attempt starts after a delay, or when an earlier one fails. `targets` must not be empty.
-async fn connect_to_any(targets: Vec<SocketAddr>, source: Option<IpAddr>) -> io::Result<TcpStream> {
+async fn connect_to_any<T: Send + 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+    targets: Vec<SocketAddr>,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
     let delay = STAGGER_DURATION / targets.len() as u32;
     let (mut targets, mut attempts) = (targets.into_iter(), JoinSet::new());
-    let mut last_error = io::ErrorKind::NotFound.into();
+    let mut last_error = io::Error::from(io::ErrorKind::NotFound);
     loop {
         if let Some(target) = targets.next() {
-            attempts.spawn(connect_to_target(target, source));
+            attempts.spawn(connect(target));
         }
         tokio::select! {
             result = attempts.join_next() => match result.transpose()? {
                 Some(Ok(socket)) => return Ok(socket),
+                // A refused certificate tells more than another address's refused connection.
+                Some(Err(_)) if last_error.kind() == io::ErrorKind::InvalidData => {}
                 Some(Err(error)) => last_error = error,
                 None => return Err(last_error),
             },
@@ -150,6 +173,37 @@ async fn connects_to_the_second_address_while_the_first_is_silent() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let targets = [&silent_listener, &listener].map(|listener| listener.local_addr().unwrap());
     let _queued_socket = TcpStream::connect(targets[0]).await.unwrap();
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, connect_to_any(targets.into(), None)).await;
+    let connection = connect_to_any(targets.into(), |target| connect_to_target(target, None));
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, connection).await;
     assert_eq!(socket.unwrap().unwrap().peer_addr().unwrap(), targets[1]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn tries_the_second_address_after_the_first_has_accepted_a_connection() {
+    use tokio::net::TcpListener;
+    let first = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = first.local_addr().unwrap().port();
+    let second = TcpListener::bind(("127.0.0.2", port)).await.unwrap();
+    let targets = [&first, &second].map(|listener| listener.local_addr().unwrap());
+    let provider = crate::tls::create_provider();
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let tls = builder.unwrap().with_root_certificates(rustls::RootCertStore::empty());
+    let connector = Connector {
+        resolver: Resolver::new(Arc::new(move |_| Ok(targets.into()))).into(),
+        ..Connector::new(Some(tls.with_no_client_auth().into()))
+    };
+    let address = format!("node.invalid:{port}");
+
+    // The first listener never answers the TLS handshake.
+    tokio::select! {
+        biased;
+        result = second.accept() => drop(result.unwrap()),
+        result = connector.connect(&address) => panic!("the connection ended with {:?}", result.err()),
+    }
+    for expected in targets.into_iter().cycle().take(4) {
+        let socket = connector.connect_socket(&address, [0; 4].into()).await.unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), expected);
+    }
 }

@@ -48,7 +48,7 @@ impl std::fmt::Debug for Resolver {
 }
 
 impl Resolver {
-    fn new(look_up_host: Arc<LookupFunction>) -> Self {
+    pub(crate) fn new(look_up_host: Arc<LookupFunction>) -> Self {
         Self { pool: OnceLock::new(), hosts: Mutex::default(), look_up_host }
     }
 

@@ -1,6 +1,6 @@
 /** The WebSockets that the core asks for. */
 
-import { probeServer, recordAttempt } from "./reachability.js";
+import { probeServer, recordFailure, recordSuccess } from "./reachability.js";
 
 const FRAME_HEADER_BYTES = 4;
 /** A peer that does not answer the close frame must not keep the process alive. */
@@ -18,20 +18,19 @@ export type SocketFactory = (url: string) => WebSocket;
 export class Socket {
   isOpen = false;
   #socket?: WebSocket & { terminate?: () => void };
-  /** Present for the runtime's own WebSocket, which may be a browser's. */
-  readonly #probe?: AbortController;
+  readonly #probe = new AbortController();
   readonly #url: string;
 
   constructor(url: string, createSocket: SocketFactory | undefined, listener: SocketListener) {
     this.#url = url;
-    const signal = createSocket ? undefined : (this.#probe = new AbortController()).signal;
+    const { signal } = this.#probe;
     const openSocket = (): void => {
-      if (!signal?.aborted) this.#attachSocket(createSocket?.(url) ?? new WebSocket(url), listener);
+      if (!signal.aborted) this.#attachSocket(createSocket?.(url) ?? new WebSocket(url), listener);
     };
-    const probe = signal && probeServer(url, signal);
+    const probe = probeServer(url, signal);
     if (!probe) openSocket();
     probe?.then(openSocket).catch(() => {
-      if (!signal?.aborted) listener.handleDisconnect(`${url}: the connection failed`);
+      if (!signal.aborted) listener.handleDisconnect(`${url}: the connection failed`);
     });
   }
 
@@ -41,7 +40,7 @@ export class Socket {
     socket.binaryType = "arraybuffer";
     socket.onopen = () => {
       this.isOpen = true;
-      recordAttempt(url, true);
+      recordSuccess(url);
       listener.handleOpen();
     };
     socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
@@ -69,9 +68,11 @@ export class Socket {
   /** The listener is not called again. */
   close(): void {
     const socket = this.#socket;
-    this.#probe?.abort();
+    this.#probe.abort();
     if (!socket) return;
-    if (this.#probe && !this.isOpen) recordAttempt(this.#url, false);
+    // Only the runtime's own WebSocket can be a browser's. `createSocket` may have changed its URL.
+    if (!this.isOpen && "WebSocket" in globalThis && socket instanceof WebSocket)
+      recordFailure(this.#url, socket.url);
     socket.onopen = socket.onmessage = socket.onclose = null;
     // Node throws an error event that has no listener.
     socket.onerror = () => undefined;

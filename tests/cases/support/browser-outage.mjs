@@ -1,0 +1,39 @@
+// A page has no network for 90 s. Its next transaction must apply within 6 s of the network's return.
+import {
+  BROWSER_GROUP_ID,
+  PAGE_PORT,
+  joinMatch,
+  measureApply,
+  separateHosts,
+  startBrowser,
+} from "./browser.mjs";
+import { Cluster, runCase, sleep } from "./firewall-cluster.mjs";
+
+const OUTAGE_SECONDS = 90;
+
+/** `preparePage` is the trigger, which --control leaves out. */
+export const runOutageCase = (browser, preparePage) =>
+  runCase(async (isControl) => {
+    const cluster = await Cluster.create();
+    separateHosts(cluster);
+    await cluster.startAll();
+    const owner = await cluster.connectClient();
+    const game = await owner.delegate("match", { keys: ["score"] });
+    const evaluate = await startBrowser(cluster, browser);
+    if (!isControl) await preparePage(evaluate, cluster);
+    await evaluate(
+      joinMatch,
+      game.issueToken(1, { rules: [{ allow: "increase", keys: ["score"] }] }),
+    );
+    await evaluate(measureApply, 5000);
+    cluster.setRules([
+      `meta skgid ${BROWSER_GROUP_ID} tcp dport != ${PAGE_PORT} reject with tcp reset`,
+    ]);
+    await sleep(OUTAGE_SECONDS * 1000);
+    cluster.setRules([]);
+    const latencyMs = await evaluate(measureApply, 70000);
+    return {
+      hasPassed: latencyMs < 6000,
+      message: `a transaction applied ${latencyMs} ms after an outage of ${OUTAGE_SECONDS} s`,
+    };
+  });
