@@ -6,8 +6,9 @@ use leasehold_protocol::{Consistency, Query};
 
 use crate::{Client, Error, ReadOptions};
 
-/// For each request here. The caller's timeout has passed, and may be shorter than a block.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// For each request here. The caller's timeout has passed, and may be shorter than a block. This
+/// one outlasts repeated elections.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Covers a renewal that was in flight when the executor died, and the block of the expiry.
 const EXPIRY_MARGIN_BLOCKS: u64 = 5;
 

@@ -1,0 +1,24 @@
+// docs/rust-sdk.md: the example payout service repeats its round after a refusal.
+// Trigger: its principal is at its quota for 4 s, so no new wallet fits. With --control it has room.
+import { spawn } from "node:child_process";
+import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+
+await runCase("the winner is paid", async (cluster) => {
+  const owner = await cluster.connect();
+  const game = await owner.delegate("match", { keys: ["match/pool"] });
+  await game.finish(new Transaction().add("match/pool", 10), "wallet/ann");
+  if (!isControl) await cluster.runCommand("admin", "quota", "client", "1");
+  const service = spawn("target/release/examples/payout_service", {
+    env: { ...process.env, LEASEHOLD_PROFILE: cluster.getProfilePath("client") },
+    stdio: "inherit",
+  });
+  await sleep(4000);
+  await cluster.runCommand("admin", "quota", "client", "default");
+  const readBalance = async () => (await owner.read(["wallet/ann"])).getInteger("wallet/ann");
+  const deadline = Date.now() + 30_000;
+  while (service.exitCode === null && (await readBalance()) !== 10n && Date.now() < deadline)
+    await sleep(200);
+  const [{ exitCode }, balance] = [service, await readBalance()];
+  service.kill("SIGKILL");
+  return balance === 10n ? [] : [`the wallet has ${balance}, and the exit code is ${exitCode}`];
+});
