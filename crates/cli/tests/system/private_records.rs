@@ -309,6 +309,31 @@ fn check_of_readable_covers_keys_that_another_handle_adds() {
 }
 
 #[test]
+fn check_of_readable_covers_keys_that_a_transaction_creates() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let game =
+            system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
+        let game = game.await?;
+        game.issue_token(1, &create_player_options())?;
+        game.apply(Transaction::new().put(HIDDEN, "1").add(PUBLIC, 1).delete("m/deck")).await?;
+        for transaction in [
+            Transaction::new().put("m/deck", "1"),
+            Transaction::new().add("m/deck", 1),
+            Transaction::new().transfer(PUBLIC, "m/deck", 1),
+        ] {
+            let buffer = transaction.resolve_for_executor(game.get_keys())?;
+            for error in
+                [game.submit(&buffer).unwrap_err(), game.apply(transaction).await.unwrap_err()]
+            {
+                assert!(error.to_string().contains("hides \"m/deck\""), "{error}");
+            }
+        }
+        game.finish(Transaction::new().put("m/deck", "1")).await?;
+        Ok(())
+    });
+}
+
+#[test]
 fn model_of_private_records_is_private() {
     let configure = |options: &mut _| {
         add_rival(options);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{
-    self as protocol, Access, Body, DelegationNumber, KeyList, KeyTable, Placement, RecordIndex,
-    Sequence, SlotIndex, TokenOptions, check_limit,
+    self as protocol, Access, Body, DelegationNumber, KeyList, KeyPreamble, KeyTable, Placement,
+    RecordIndex, Sequence, SlotIndex, TokenOptions, check_limit,
 };
 use tokio::sync::oneshot;
 
@@ -148,6 +148,7 @@ impl Delegation {
     /// transactions that a task submits before it yields share one write per connection.
     #[inline]
     pub fn submit(&self, transaction: &TransactionBuffer) -> Result<TransactionNumber> {
+        self.check_created_keys(transaction)?;
         self.get_driver().submit_transaction(self.get_id(), transaction, None)
     }
 
@@ -318,8 +319,11 @@ impl Delegation {
         buffer: Result<&TransactionBuffer>,
         result: Option<&[u8]>,
     ) -> impl Future<Output = Result<Applied>> + use<> {
-        let ticket = buffer
-            .and_then(|buffer| self.get_driver().track_transaction(self.get_id(), buffer, result));
+        let ticket = buffer.and_then(|buffer| {
+            // A finish makes every record public.
+            result.map_or_else(|| self.check_created_keys(buffer), |_| Ok(()))?;
+            self.get_driver().track_transaction(self.get_id(), buffer, result)
+        });
         let registration = self.registration.clone();
         async move {
             let ticket = ticket?;
@@ -358,12 +362,22 @@ impl Delegation {
         }
     }
 
+    /// Refuses to create a public record that a token of this client hides.
+    #[inline]
+    fn check_created_keys(&self, transaction: &TransactionBuffer) -> Result<()> {
+        let encoding = transaction.as_bytes();
+        if !KeyPreamble::is_present(encoding) {
+            return Ok(());
+        }
+        self.use_readable_check(|check, keys| check.check_created_keys(encoding, keys))
+    }
+
     /// `action` also gets the keys of the last snapshot, and the private prefixes.
     pub(super) fn use_readable_check(
         &self,
         action: impl FnOnce(&mut ReadableCheck, (&KeyTable, &KeyList)) -> Result<()>,
     ) -> Result<()> {
-        let origin = self.get_placement().assignment.origin;
+        let origin = self.registration.origin.expect("an opened handle has an origin");
         let mut checks = self.driver.lock_readable_checks();
         self.driver.update_core(|core, _| {
             let keys = core.get_key_table(self.id);

@@ -1,10 +1,13 @@
 //! Refuses a token whose `readable` only seems to keep a public record from its holder.
 //!
-//! A token and the addition of a key can come in either order, and from different handles. So the
+//! A token and the addition or creation of a key can come in either order, and from different handles. So the
 //! handles of one client share what they have done to a name.
 
 use leasehold_client_core::SortedMap;
-use leasehold_protocol::{DelegationNumber, KeyList, KeySet, KeyTable, SlotIndex, TokenOptions};
+use leasehold_protocol::{
+    DelegationNumber, KeyList, KeyPreamble, KeySet, KeyTable, Operation, SlotIndex, TokenOptions,
+    decode_operations,
+};
 
 use crate::Result;
 
@@ -56,9 +59,36 @@ impl ReadableCheck {
     }
 
     pub fn check_added_keys(&self, keys: &KeyList, private_prefixes: &KeyList) -> Result<()> {
-        for (_, set) in &self.readable_sets {
-            keys.iter().try_for_each(|key| set.check_hidden_key(key, private_prefixes))?;
+        keys.iter().try_for_each(|key| self.check_key(key, private_prefixes))
+    }
+
+    /// Checks the records that `transaction` can create under the prefixes of `table`.
+    pub fn check_created_keys(
+        &self,
+        transaction: &[u8],
+        (table, private_prefixes): (&KeyTable, &KeyList),
+    ) -> Result<()> {
+        if self.readable_sets.is_empty() {
+            return Ok(());
+        }
+        let (preamble, operations) = KeyPreamble::split(transaction)?;
+        for operation in decode_operations(operations).flatten() {
+            let id = match operation {
+                Operation::Put { record, .. } | Operation::Add { record, .. } => record,
+                Operation::Transfer { target, .. } => target,
+                _ => continue,
+            };
+            if let Some(key) = preamble.find_key(table.get_original_keys(), id)
+                && table.find_prefix(key).is_some()
+            {
+                self.check_key(key, private_prefixes)?;
+            }
         }
         Ok(())
+    }
+
+    fn check_key(&self, key: &str, private_prefixes: &KeyList) -> Result<()> {
+        let mut sets = self.readable_sets.iter();
+        Ok(sets.try_for_each(|(_, set)| set.check_hidden_key(key, private_prefixes))?)
     }
 }
