@@ -14,11 +14,15 @@
 | Failures and the budget | A failure that changed the state first is in its block. |
 | Creating value | A token needs a rule for it. |
 | C# | It never had `update`, `listLeases` or attaching by number. |
+| A listing | It also has absent records with a held credit, which keeps the total that `payments.md` promises. |
+| The order of a program's keys | The SDK appends to `delegate`'s keys those that its fees name under an owned prefix. |
+| `join` of a resumable delegation | It has the timeout of every open, as the table of errors said. |
+| `EndedError` from `delegate` | The delegation may be resumable. |
 
-**Open.**
+In these, the code changed:
 
-| Against the documents | Case |
-|---|---|
-| `stale_delegation` from `revoke` and `extend` names no successor. | `studio/stale-delegation-names-no-successor` |
-| `put KEY` without a value exits with 1, not 2. | `studio/put-without-value-has-wrong-exit-status` |
-| HTTP omits the program fields of a delegation without one, instead of giving `null`. | `studio/http-omits-program-fields` |
+| Against the documents | Fix | Case |
+|---|---|---|
+| `stale_delegation` from `revoke` and `extend` named no successor. | Every command looks up the delegation of that error. | `studio/stale-delegation-names-no-successor` |
+| `put KEY` without a value exited with 1. | Each syntax error that a command finds after the parser exits with 2. | `studio/put-without-value-has-wrong-exit-status` |
+| HTTP omitted the program fields of a delegation without one. | They and an outcome's `message` are `null`, and `private_prefixes` is a list. The omission of `private` and the `held_` fields was documented, and stays. | `studio/http-omits-program-fields` |

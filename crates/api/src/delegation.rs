@@ -45,7 +45,6 @@ pub struct Delegation {
     pub remainders: Option<std::collections::BTreeMap<String, String>>,
     /// Its records under these are private until the outcome, and `keys` omits those that the
     /// caller may not read.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub private_prefixes: Vec<String>,
     /// The number of the delegation that continues this one.
     pub successor: Option<u64>,
@@ -60,20 +59,15 @@ pub struct Delegation {
     pub checkpoint_interval_ms: u32,
     pub weight: u8,
     /// The hash of its program.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub program: Option<String>,
     /// It may have a fraction.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<f64>)]
     pub tick_period_ms: Option<serde_json::Number>,
     /// The public seed of its program's random numbers, in decimal. Without one, they are secret.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub random_seed: Option<String>,
     /// The fuel of each of the program's calls.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fuel: Option<u32>,
     /// Why the program has failed, or why its ticks were not applied as of the last checkpoint.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub program_error: Option<String>,
     /// Set if the name ended with this delegation.
     pub outcome: Option<Outcome>,
@@ -101,7 +95,6 @@ pub enum Outcome {
         /// With `keys_changed`: the keys that were changed or delegated again.
         changed_keys: Vec<String>,
         /// With `program_failed`: the message of the last trap.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
         message: Option<String>,
     },
 }

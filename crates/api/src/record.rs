@@ -47,7 +47,7 @@ pub struct RecordsResponse {
     pub records: Vec<Record>,
 }
 
-/// Present records in key order.
+/// The records that are present or have a held credit, in key order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordPage {
     pub height: u64,

@@ -7,7 +7,6 @@ use super::Context;
 use super::delegations::{PaymentOptions, print_result};
 use super::output::Result;
 use super::records::parse_payments;
-use super::writer::describe_handle_error;
 
 #[derive(Args)]
 pub struct AddKeysArguments {
@@ -28,7 +27,7 @@ pub(super) async fn add_keys(context: &Context, arguments: AddKeysArguments) -> 
     let AddKeysArguments { number, keys, payments, request_id } = arguments;
     // An observer fences no writer.
     let observer = context.client.attach_by_number(number).read_only().auto_revoke(false);
-    let handle = observer.await.map_err(describe_handle_error)?;
+    let handle = observer.await?;
     let mut builder = handle.add_keys(keys).transaction(payments.build_transfers()?);
     builder = builder.request_id(request_id.unwrap_or_default());
     for (wallet, pool, amount) in parse_payments(&payments.fees)? {

@@ -60,7 +60,7 @@ impl<const N: usize> Listing<N> {
         match result {
             Ok(summary) if self.output.is_json => close_object(summary.fields),
             Ok(summary) => summary.last_line.map_or(Ok(()), |line| print_text(&(line + "\n"))),
-            Err(Failure(error)) if self.output.is_json && self.headings.is_none() => {
+            Err(Failure(error, _)) if self.output.is_json && self.headings.is_none() => {
                 close_object(json!({ "error": error }))?;
                 std::process::exit(1)
             }

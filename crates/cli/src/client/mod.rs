@@ -21,7 +21,7 @@ use clap::{Args, Subcommand};
 use leasehold_client::{Client, Profile};
 
 pub use self::output::report_usage_error;
-use self::output::{Failure, Output, Result};
+use self::output::{Failure, FailureKind, Output, Result};
 use self::programs::ProgramCommand;
 
 /// Where `leasehold dev` writes its profile by default.
@@ -152,7 +152,10 @@ impl<T: Args> Invocation<T> {
             let profile = load_profile(self.profile.as_deref())?;
             let client = Client::new(&profile)?.with_timeout(self.timeout);
             let context = Context { client, profile, output, timeout: self.timeout };
-            command(&context, self.arguments).await
+            match command(&context, self.arguments).await {
+                Err(failure) => Err(context.describe_end(failure).await),
+                Ok(()) => Ok(()),
+            }
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let result = runtime.map_err(Failure::invalid).and_then(|runtime| {
@@ -174,6 +177,15 @@ fn load_profile(path: Option<&Path>) -> Result<Profile> {
 }
 
 impl Context {
+    /// Adds how the delegation ended, and its successor, to the ledger's `stale_delegation`.
+    async fn describe_end(&self, failure: Failure) -> Failure {
+        let FailureKind::Stale(number) = failure.1 else { return failure };
+        match self.client.get_delegation(number).await {
+            Ok(info) if info.end.is_some() => leasehold_client::Error::Ended(info.into()).into(),
+            _ => failure,
+        }
+    }
+
     /// Limits a wait that follows a request, whose effect a timeout therefore leaves open.
     async fn wait_for<T>(
         &self,

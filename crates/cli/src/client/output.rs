@@ -5,23 +5,40 @@ use std::process::ExitCode;
 
 use clap::Args;
 use leasehold_api::{ErrorDetail, ErrorResponse, Outcome, Record};
+use leasehold_protocol::DelegationNumber;
 use serde::Serialize;
 
 /// A longer value is shown by its beginning and its length, except in JSON.
 const MAX_SHOWN_BYTES: usize = 256;
 
+use super::delegations::format_state;
+
 pub type Result<T = ()> = std::result::Result<T, Failure>;
 
 #[derive(Debug)]
-pub struct Failure(pub ErrorDetail);
+pub struct Failure(pub ErrorDetail, pub FailureKind);
+
+#[derive(Debug)]
+pub enum FailureKind {
+    /// An error in the command's arguments.
+    Usage,
+    /// The ledger refused a request for this delegation, because it has ended.
+    Stale(DelegationNumber),
+    Other,
+}
 
 impl Failure {
     pub fn new(code: &str, message: impl ToString) -> Self {
-        Self(ErrorDetail::new(code, message))
+        Self(ErrorDetail::new(code, message), FailureKind::Other)
     }
 
     pub fn invalid(message: impl ToString) -> Self {
         Self::new("invalid", message)
+    }
+
+    /// For an error in the arguments, also one that the parser cannot see.
+    pub fn from_usage(message: impl ToString) -> Self {
+        Self(Self::invalid(message).0, FailureKind::Usage)
     }
 
     /// For a failure that follows `effect`. Any other code would tell a script that nothing changed.
@@ -32,7 +49,11 @@ impl Failure {
 
 impl From<leasehold_protocol::Error> for Failure {
     fn from(error: leasehold_protocol::Error) -> Self {
-        Self((&error).into())
+        let kind = match error {
+            leasehold_protocol::Error::StaleDelegation(number) => FailureKind::Stale(number),
+            _ => FailureKind::Other,
+        };
+        Self((&error).into(), kind)
     }
 }
 
@@ -40,6 +61,15 @@ impl From<leasehold_client::Error> for Failure {
     fn from(error: leasehold_client::Error) -> Self {
         match error {
             leasehold_client::Error::Refused(error) => error.into(),
+            leasehold_client::Error::Ended(info) => {
+                let (number, state) = (info.assignment.number, format_state(&info.as_ref().into()));
+                let cause = info.program_error.as_ref().map(|error| format!(": {error}"));
+                let cause = cause.unwrap_or_default();
+                Self::new(
+                    "stale_delegation",
+                    format!("delegation {number} has ended: {state}{cause}"),
+                )
+            }
             error => Self::new(error.get_code(), error),
         }
     }
@@ -61,7 +91,7 @@ impl Output {
         print_text(&(text + "\n"))
     }
 
-    pub fn report_failure(self, Failure(error): Failure) -> ExitCode {
+    pub fn report_failure(self, Failure(error, kind): Failure) -> ExitCode {
         let result = if self.is_json {
             writeln!(io::stdout(), "{}", encode_json(&ErrorResponse { error }))
         } else {
@@ -71,7 +101,7 @@ impl Output {
         };
         // The exit status reports the failure also if nothing can be printed.
         drop(result);
-        ExitCode::FAILURE
+        if matches!(kind, FailureKind::Usage) { ExitCode::from(2) } else { ExitCode::FAILURE }
     }
 }
 
@@ -93,8 +123,7 @@ pub fn report_usage_error(error: clap::Error) -> ExitCode {
     }
     let text = error.to_string();
     let cause = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
-    Output { is_json: true }.report_failure(Failure::invalid(cause));
-    ExitCode::from(2)
+    Output { is_json: true }.report_failure(Failure::from_usage(cause))
 }
 
 pub fn encode_json(value: &impl Serialize) -> String {

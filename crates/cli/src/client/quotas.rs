@@ -33,7 +33,8 @@ impl QuotaArguments {
             return Ok(default.or(self.chain.map(|limit| QuotaChange::Chain(limit.0))));
         };
         let size = (limit != "default").then(|| limit.parse::<ByteSize>()).transpose();
-        let size = size.map_err(|error| Failure::invalid(format!("LIMIT {limit:?}: {error}")))?;
+        let size =
+            size.map_err(|error| Failure::from_usage(format!("LIMIT {limit:?}: {error}")))?;
         Ok(Some(QuotaChange::Principal { name: name.clone(), limit_bytes: size.map(|it| it.0) }))
     }
 }

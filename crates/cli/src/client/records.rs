@@ -113,7 +113,7 @@ impl TransactionOptions {
             let integer = str::from_utf8(value).ok().and_then(|text| text.parse::<u64>().ok());
             return integer.map(|integer| integer.to_le_bytes().into()).ok_or_else(|| {
                 let (value, max) = (value.escape_ascii(), u64::MAX);
-                Failure::invalid(format!("value \"{value}\" is not an integer from 0 to {max}"))
+                Failure::from_usage(format!("value \"{value}\" is not an integer from 0 to {max}"))
             });
         }
         if !self.base64 {
@@ -125,7 +125,7 @@ impl TransactionOptions {
 
 pub fn decode_base64(text: &[u8]) -> Result<Vec<u8>> {
     (STANDARD.decode(text))
-        .map_err(|error| Failure::invalid(format!("a value is not valid base64: {error}")))
+        .map_err(|error| Failure::from_usage(format!("a value is not valid base64: {error}")))
 }
 
 /// `words` are the values of an option that takes `PAYMENT_NAMES`.
@@ -133,7 +133,7 @@ pub fn parse_payments(words: &[String]) -> Result<Vec<(&str, &str, u64)>> {
     let payments =
         words.as_chunks().0.iter().map(|[source, target, amount]| match amount.parse() {
             Ok(amount) => Ok((source.as_str(), target.as_str(), amount)),
-            Err(_) => Err(Failure::invalid(format!(
+            Err(_) => Err(Failure::from_usage(format!(
                 "AMOUNT {amount:?} is not an integer from 0 to {}",
                 u64::MAX
             ))),
@@ -143,7 +143,7 @@ pub fn parse_payments(words: &[String]) -> Result<Vec<(&str, &str, u64)>> {
 
 fn decode_key(key: &[u8]) -> Result<&str> {
     str::from_utf8(key)
-        .map_err(|_| Failure::invalid(format!("key \"{}\" is not UTF-8", key.escape_ascii())))
+        .map_err(|_| Failure::from_usage(format!("key \"{}\" is not UTF-8", key.escape_ascii())))
 }
 
 /// Splits each `KEY=VALUE` at its first `=`.
@@ -152,7 +152,7 @@ pub fn split_assignments(assignments: &[OsString]) -> Result<Vec<(&[u8], &[u8])>
         .map(|assignment| {
             let mut parts = assignment.as_bytes().splitn(2, |&byte| byte == b'=');
             (parts.next().zip(parts.next()))
-                .ok_or_else(|| Failure::invalid(format!("{assignment:?} is not KEY=VALUE")))
+                .ok_or_else(|| Failure::from_usage(format!("{assignment:?} is not KEY=VALUE")))
         })
         .collect()
 }
@@ -160,7 +160,7 @@ pub fn split_assignments(assignments: &[OsString]) -> Result<Vec<(&[u8], &[u8])>
 pub(super) async fn put_records(context: &Context, arguments: PutArguments) -> Result {
     let (pairs, remainder) = arguments.pairs.as_chunks();
     if let [key] = remainder {
-        return Err(Failure::invalid(format!("key {key:?} has no value")));
+        return Err(Failure::from_usage(format!("key {key:?} has no value")));
     }
     let puts = pairs.iter().map(|[key, value]| (key.as_bytes(), value.as_bytes()));
     let version = context.client.write(arguments.options.build_transaction(puts)?).await?;

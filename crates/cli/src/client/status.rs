@@ -74,7 +74,7 @@ pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -
     };
     loop {
         let status = match read_cluster_status(context).await {
-            Err(Failure(error))
+            Err(Failure(error, _))
                 if error.code == "unavailable" && start_time.elapsed() < retry_duration =>
             {
                 tokio::time::sleep(BLOCK_TIME).await;

@@ -98,7 +98,7 @@ impl ScopeArguments {
         let readable = Some(KeySet { keys: self.read, prefixes: self.read_prefix })
             .filter(|set| *set != KeySet::default());
         if options.rules.is_empty() && readable.is_none() && !self.finish && !self.call {
-            return Err(Failure::invalid(
+            return Err(Failure::from_usage(
                 "a token allows only what it lists: pass --patch KEY, --put KEY or another right",
             ));
         }

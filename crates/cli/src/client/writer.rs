@@ -11,7 +11,7 @@ use leasehold_protocol::{self as protocol, DelegationNumber, SlotIndex};
 use serde_json::json;
 
 use super::Context;
-use super::delegations::{format_state, print_result};
+use super::delegations::print_result;
 use super::output::{Failure, Result, format_value};
 use super::records::{TransactionOptions, decode_base64, split_assignments};
 use super::tokens::check_token;
@@ -98,7 +98,7 @@ pub(super) async fn apply_transaction(context: &Context, arguments: ApplyArgumen
     let ApplyArguments { writer, wait, released_keys } = arguments;
     let transaction = writer.options.build_transaction(split_assignments(&writer.puts)?)?;
     if released_keys.is_empty() && transaction.to_keys_and_operations()?.0.is_empty() {
-        return Err(Failure::invalid("the transaction is empty: pass --put KEY=VALUE"));
+        return Err(Failure::from_usage("the transaction is empty: pass --put KEY=VALUE"));
     }
     let transaction = released_keys.iter().fold(transaction, Transaction::release);
     run_transaction(context, &writer.target, transaction, wait).await
@@ -201,14 +201,7 @@ async fn run_in_slot<T>(
                 tokio::time::sleep(backoff.mul_f32(rand::random())).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }
-            Err(error) => return Err(describe_handle_error(error)),
+            Err(error) => return Err(error.into()),
         }
     }
-}
-
-pub(super) fn describe_handle_error(error: Error) -> Failure {
-    let Error::Ended(info) = error else { return error.into() };
-    let (number, state) = (info.assignment.number, format_state(&info.as_ref().into()));
-    let cause = info.program_error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
-    Failure::new("stale_delegation", format!("delegation {number} has ended: {state}{cause}"))
 }

@@ -90,15 +90,15 @@ function describeDelegation(context, delegation) {
     ["Executor", delegation.executor],
     ["Standby", describeStandby(delegation)],
     delegation.region !== null && ["Region", delegation.region],
-    delegation.program !== undefined && [
+    delegation.program !== null && [
       "Program",
       [
         createElement("code", {}, delegation.program),
         delegation.tick_period_ms ? `, with a tick every ${delegation.tick_period_ms} ms` : "",
       ],
     ],
-    delegation.fuel !== undefined && ["Fuel per call", formatCount(delegation.fuel)],
-    delegation.program_error !== undefined && ["Program error", delegation.program_error],
+    delegation.fuel !== null && ["Fuel per call", formatCount(delegation.fuel)],
+    delegation.program_error !== null && ["Program error", delegation.program_error],
     delegation.reassign && ["After a failure", "the ledger reassigns it"],
     ["Started", formatHeight(delegation.start_height)],
     endedHeight === null
