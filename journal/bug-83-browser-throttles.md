@@ -15,4 +15,4 @@
 | Its policy allows only WebSockets | They are its only signal. Firefox multiplies its delay with each failure, and forgets failures only after a minute without one. So frequent attempts are delayed by Firefox, and rare ones are late by themselves. |
 | It is cross-origin isolated, or a proxy answers for the dead server | It needs a CORS response that it can read. Executors send none. A proxy that forwards only upgrades would fail every such probe, and each reconnect would then take 75 s, which is worse than the throttle. |
 
-The case `reports/restricted-page-reconnects-late-after-outage` shows the first.
+The case `reports/isolated-page-reconnects-late-after-outage` shows an isolated page.

@@ -5,7 +5,7 @@
 import fs from "node:fs";
 import { runOutageCase } from "../support/browser-outage.mjs";
 
-await runOutageCase("firefox", async (evaluate, cluster) => {
+async function preparePage(evaluate, cluster) {
   const profile = fs.readFileSync(`${cluster.directory}/client.toml`, "utf8");
   await evaluate(
     (options) => {
@@ -17,4 +17,6 @@ await runOutageCase("firefox", async (evaluate, cluster) => {
       ledgerUrls: cluster.voters.map((node) => node.http),
     },
   );
-});
+}
+
+await runOutageCase("firefox", { preparePage });

@@ -11,16 +11,16 @@ import { Cluster, runCase, sleep } from "./firewall-cluster.mjs";
 
 const OUTAGE_SECONDS = 90;
 
-/** `preparePage` is the trigger, which --control leaves out. */
-export const runOutageCase = (browser, preparePage) =>
+/** `pageHeaders` and `preparePage` are the trigger, which --control leaves out. */
+export const runOutageCase = (browser, { pageHeaders, preparePage }) =>
   runCase(async (isControl) => {
     const cluster = await Cluster.create();
     separateHosts(cluster);
     await cluster.startAll();
     const owner = await cluster.connectClient();
     const game = await owner.delegate("match", { keys: ["score"] });
-    const evaluate = await startBrowser(cluster, browser);
-    if (!isControl) await preparePage(evaluate, cluster);
+    const evaluate = await startBrowser(cluster, browser, {}, isControl ? {} : pageHeaders);
+    if (!isControl) await preparePage?.(evaluate, cluster);
     await evaluate(
       joinMatch,
       game.issueToken(1, { rules: [{ allow: "increase", keys: ["score"] }] }),

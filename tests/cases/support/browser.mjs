@@ -36,7 +36,7 @@ export function separateHosts(cluster, getHostNumber = (node, index) => index + 
 }
 
 /** Returns a function that runs a function in the page. The page has `client`, which has no key. */
-export async function startBrowser(cluster, kind, clientOptions = {}) {
+export async function startBrowser(cluster, kind, clientOptions = {}, pageHeaders = {}) {
   let waitingResponse, handleResult;
   const server = http.createServer(async (request, response) => {
     const file = path.join("clients/typescript/dist", path.normalize(request.url));
@@ -46,7 +46,7 @@ export async function startBrowser(cluster, kind, clientOptions = {}) {
       handleResult?.(result);
     } else if (file.endsWith(".js"))
       response.setHeader("content-type", "text/javascript").end(fs.readFileSync(file));
-    else response.setHeader("content-type", "text/html").end(PAGE);
+    else response.writeHead(200, { "content-type": "text/html", ...pageHeaders }).end(PAGE);
   });
   await once(server.listen(PAGE_PORT, "127.0.0.1"), "listening");
   const profile = `${cluster.directory}/browser`;
