@@ -5,9 +5,21 @@
 - **Cause.** The mark was rarely synced, and `Storage::open` reported corruption only if the marked record was valid.
 - **Fix.** The mark is synced after each sync of the log, before the acknowledgement. A log that ends before the end of the marked record keeps its valid prefix, and counts as lost until the node has recovered.
 - **Rejected.** Comparing the log with `published-digest`. A voter publishes what three others have synced, so two intact voters could count as lost after a power loss, and one empty disk would then stop the chain.
-- **Cost.** A second sync per write. The acknowledgement waits for it at most 50 ms, because two full syncs of 500 ms would break P4.
-- **Remains.** On a disk whose syncs take longer than 50 ms, a power loss within one sync of an acknowledgement leaves that write unmarked. Corruption of that write then passes for a torn one, and the voter counts as one of the two old disks. The case `consensus/slow-mark-sync-hides-corruption` shows it: with three such voters and two that lag, a committed write is lost.
+- **Cost.** A second sync per write.
 - **Tests.** `log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered`, and the case `consensus/stale-sync-mark-hides-corruption`.
+
+## Slow disks
+
+At first the acknowledgement waited at most 50 ms for the mark, because two syncs in turn double the time of a block, which breaks P4 at syncs of 1.1 s. So on slower disks
+the same loss remained within one sync of a power loss. A corrupt mark, and a failed sync of it, hid corruption too.
+
+- **Fix.** An acknowledgement always waits for a second file. On a slow disk that is `tail-copy`, which has the write's bytes and is synced in parallel with the log. It is overwritten in place, with a checksum per sector,
+  so a start can tell three states apart. A complete copy repairs the log. A mixture of valid old and new sectors was never acknowledged, and proves that all earlier bytes were synced.
+  An invalid sector is corruption, and a cut of the log then counts as a loss, as it does beside a corrupt mark. A failed sync of either file stops the node.
+- **Rejected.** A mark that is synced in parallel, without the data: a power loss can store three such marks and no entry, which looks like three corrupt entries, so the ledger would stay down. Counting every torn tail as a loss has the same effect.
+- **Cost.** A slow disk writes each byte twice, and has a file of 4 MiB. Its first two or three writes after a start, and those above 3.8 MB, take two syncs in turn.
+- **Assumes** that a power loss does not tear a sector of 512 bytes. If it does, that voter counts as lost, and no data is.
+- **Tests.** `storage/tests/slow_disk.rs`, `invalid_record_is_a_loss_if_the_sync_mark_is_corrupt_too`, and the cases `consensus/slow-mark-sync-hides-corruption` and `consensus/slow-disks-hide-corruption`.
 
 ## A partly copied log counted as intact
 

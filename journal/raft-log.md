@@ -67,9 +67,8 @@ looks the same, and three false marks would keep the ledger down. So one flipped
 | A marker record in the log after each sync | A damaged length hides the record boundaries, and a search could match a client's value. |
 | A separate file, `sync-mark`, names the last synced record | Chosen. The log's format is unchanged, and older builds ignore the file. |
 
-The file is overwritten after each sync of the log, and synced only at a start and with a new segment, where it may move backward. So it adds no sync to a
-commit, and after a power loss it may be as old as the kernel's writeback delay. An invalid record is damage only if the marked record follows it
-and is valid. A log that has lost its end is still an old disk, and the bytes that are cut stay in `cut-tail`.
+The file is overwritten and synced after each sync of the log. [Bug 111](bug-111-stale-sync-mark-hides-corruption.md) has the rules, and what replaces it on a slow disk.
+The bytes that are cut stay in `cut-tail`.
 
 ## Measured
 

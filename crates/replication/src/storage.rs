@@ -2,7 +2,9 @@
 
 mod open;
 mod quarantine;
+mod sync;
 mod sync_mark;
+mod tail_copy;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -17,6 +19,7 @@ use leasehold_protocol::{ChainId, NodeIndex};
 
 use self::quarantine::Quarantine;
 use self::sync_mark::SyncMark;
+use self::tail_copy::TailCopy;
 use crate::files::{
     HEADER_BYTES, PathContext, close_in_background, encode_header, lock, sync_directory,
 };
@@ -47,6 +50,7 @@ struct Segment {
     number: u64,
     file: Arc<SegmentFile>,
     byte_count: u64,
+    synced_byte_count: u64,
     last_record_offset: u64,
     /// The greatest index of its entries and `Clear` records.
     max_index: LogIndex,
@@ -55,7 +59,14 @@ struct Segment {
 impl Segment {
     fn new(number: u64, file: Arc<SegmentFile>) -> Self {
         let byte_count = HEADER_BYTES as u64;
-        Self { number, file, byte_count, last_record_offset: byte_count, max_index: 0 }
+        Self {
+            number,
+            file,
+            byte_count,
+            synced_byte_count: 0,
+            last_record_offset: byte_count,
+            max_index: 0,
+        }
     }
 }
 
@@ -75,6 +86,9 @@ pub struct Storage {
     /// The directory is empty although the chain has started.
     is_lost: bool,
     sync_mark: SyncMark,
+    tail_copy: TailCopy,
+    /// Both syncs before the last acknowledgement were slow.
+    is_disk_slow: bool,
     pub(crate) reader: LogReader,
     pub(crate) snapshots: SnapshotStore,
     _lock_file: File,
@@ -179,17 +193,6 @@ impl Storage {
         }
         let entries = write.entries.into_iter().map(Record::Entry);
         self.append_records(entries.chain([Record::HardState(write.hard_state)]).collect())
-    }
-
-    pub(crate) fn sync_log(&self) -> io::Result<()> {
-        let Some(last) = self.segments.back() else { return Ok(()) };
-        last.file.file.sync_data().with_path(&last.file.path)?;
-        self.sync_mark.write_offset(last.number, last.last_record_offset)
-    }
-
-    /// Precedes an acknowledgement, so that later corruption does not pass for a torn write.
-    pub(crate) fn sync_log_and_mark(&self) -> io::Result<()> {
-        self.sync_log().map(|()| self.sync_mark.sync_with_timeout())
     }
 
     fn get_last_segment(&self) -> &Segment {

@@ -1,5 +1,5 @@
-// An acknowledgement waits at most 50 ms for the sync of `sync-mark`. Three voters acknowledge a write while that sync
-// is in progress, and lose power, which restores the earlier mark. One bit of the entry is then inverted on each.
+// The syncs of `sync-mark` block on three voters. If they acknowledge a write meanwhile,
+// they lose power, which restores the earlier mark. One bit of the entry is then inverted on each.
 // The ledger must stay down or keep the write. With --control the syncs finish, so the marks are kept.
 import fs from "node:fs";
 import {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use leasehold_consensus::{HardState, LogPosition, SnapshotMetadata};
 use leasehold_protocol::{ChainId, NodeIndex};
 
-use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage, SyncMark};
+use super::{LogReader, Quarantine, SEGMENT_BYTES, Segment, Storage, SyncMark, TailCopy};
 use crate::files::{
     HEADER_BYTES, PathContext, classify_read_error, is_corruption, lock, read_header,
     sync_directory,
@@ -49,6 +49,8 @@ impl Storage {
             quarantine: Quarantine::open(directory)?,
             is_lost: false,
             sync_mark: SyncMark::open(directory, chain_id)?,
+            tail_copy: TailCopy::new(directory, chain_id),
+            is_disk_slow: false,
             reader: LogReader::default(),
             snapshots: SnapshotStore::open(directory, chain_id)?,
             _lock_file: lock_file,
@@ -58,7 +60,11 @@ impl Storage {
             Err(error) if !is_corruption(&error) => return Err(error),
             result => result,
         };
-        let corrupt_segment = storage.replay_segments()?;
+        let stored_tail = storage.tail_copy.read_tail()?;
+        storage.restore_tail(&stored_tail)?;
+        let is_synced_end_unknown = stored_tail.is_corrupt || storage.sync_mark.was_corrupt;
+        let corrupt_segment = storage.replay_segments(is_synced_end_unknown)?;
+        storage.tail_copy.remove_file()?;
         let Ok(snapshot) = snapshot else {
             storage.quarantine_snapshot()?;
             return Ok((storage, None));
@@ -69,10 +75,7 @@ impl Storage {
             storage.quarantine_files(storage.list_segment_paths()?, corrupt_segment)?;
         } else {
             if storage.ends_before_sync_mark() {
-                tracing::error!(
-                    "the log has lost synced records; the node recovers from its peers"
-                );
-                storage.quarantine.activate()?;
+                storage.record_lost_tail()?;
             }
             if storage.segments.is_empty() || !storage.continues_restart_point() {
                 storage.clear_log()?;
@@ -132,7 +135,7 @@ impl Storage {
     }
 
     /// Returns the first segment with a defect that no crash can cause.
-    fn replay_segments(&mut self) -> io::Result<Option<PathBuf>> {
+    fn replay_segments(&mut self, is_synced_end_unknown: bool) -> io::Result<Option<PathBuf>> {
         let numbers = self.list_segment_numbers()?;
         for &number in &numbers {
             let path = get_segment_path(&self.directory, number);
@@ -140,7 +143,10 @@ impl Storage {
             if self.segments.back().is_some_and(|previous| previous.number + 1 != number) {
                 return Ok(Some(path));
             }
-            match self.replay_segment(number, &path, is_last).with_path(&path) {
+            match self
+                .replay_segment(number, &path, is_last, is_synced_end_unknown)
+                .with_path(&path)
+            {
                 Ok(true) => {}
                 Err(error) if !is_corruption(&error) => return Err(error),
                 Ok(false) | Err(_) => return Ok(Some(path)),
@@ -150,7 +156,13 @@ impl Storage {
     }
 
     /// Returns false if the file is corrupt.
-    fn replay_segment(&mut self, number: u64, path: &Path, is_last: bool) -> io::Result<bool> {
+    fn replay_segment(
+        &mut self,
+        number: u64,
+        path: &Path,
+        is_last: bool,
+        is_synced_end_unknown: bool,
+    ) -> io::Result<bool> {
         if is_last {
             rewrite_tail(path, self.sync_mark.read_offset(number).unwrap_or(0))?;
         }
@@ -182,6 +194,9 @@ impl Storage {
                     return Ok(false);
                 }
             }
+            if is_synced_end_unknown {
+                self.record_lost_tail()?;
+            }
             tracing::warn!(path = %path.display(), offset, "cutting the log at an invalid record");
             input.seek(SeekFrom::Start(offset))?;
             // A write that was torn by a full disk leaves no space for the copy.
@@ -192,6 +207,11 @@ impl Storage {
             file.file.set_len(offset)?;
         }
         Ok(is_last || offset == file_bytes)
+    }
+
+    fn record_lost_tail(&mut self) -> io::Result<()> {
+        tracing::error!("the log has lost synced records; the node recovers from its peers");
+        self.quarantine.activate()
     }
 
     fn ends_before_sync_mark(&self) -> bool {

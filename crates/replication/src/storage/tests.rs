@@ -1,3 +1,5 @@
+mod slow_disk;
+
 use std::io::Read;
 use std::path::Path;
 
@@ -251,6 +253,15 @@ fn log_without_a_valid_sync_mark_opens_whole_and_gets_one() {
         flip_bit(&path, synced_bytes);
         assert!(open_storage(directory.path()).get_stored_state().is_corrupt);
     }
+}
+
+#[test]
+fn invalid_record_is_a_loss_if_the_sync_mark_is_corrupt_too() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, synced_bytes) = write_partly_synced_log(directory.path());
+    flip_bit(&path, synced_bytes - 40);
+    flip_bit(&directory.path().join("sync-mark"), 30);
+    assert!(open_storage(directory.path()).has_lost_data());
 }
 
 #[test]
