@@ -18,7 +18,7 @@ use crate::local::{LocalNode, is_voter};
 use crate::log::{BATCH_BYTES, Log, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
 use crate::ordering::MessageOrder;
-use crate::peers::{MAX_INFLIGHT_APPENDS, Peers, resume_appends};
+use crate::peers::{MAX_CURRENT_LAG_ENTRIES, MAX_INFLIGHT_APPENDS, Peers, resume_appends};
 use crate::reads::Reads;
 use crate::recovery::{Answer, Recovery};
 use crate::stall::{StallDetector, report_sync, send_progress};
@@ -545,6 +545,12 @@ impl Consensus {
         }
     }
 
+    fn is_disk_lagging(&self) -> bool {
+        let log = &self.local.raft.raft_log;
+        log.persisted + MAX_CURRENT_LAG_ENTRIES < log.committed
+            || self.writes.is_stalled(self.local.now)
+    }
+
     pub fn get_status(&self) -> Status {
         let role = if !self.delivery.has_announced_recovery {
             Role::Recovering
@@ -555,6 +561,11 @@ impl Consensus {
         } else {
             Role::Replica
         };
+        let peers = self.peers.list_peers(&self.local);
+        let lagging_voters = (peers.iter().filter(|peer| !peer.is_current).map(|peer| peer.node))
+            .chain(self.is_disk_lagging().then_some(self.local.config.node))
+            .filter(|&node| is_voter(node))
+            .collect();
         Status {
             role,
             term: self.local.raft.term,
@@ -565,7 +576,8 @@ impl Consensus {
             log_bytes: self.local.get_log().count_all_bytes(),
             silent_voters: self.recovery.list_silent_voters(&self.local, &self.peers),
             corrupt_voters: self.recovery.list_corrupt_voters(&self.local),
-            peers: self.peers.list_peers(&self.local),
+            lagging_voters,
+            peers,
         }
     }
 }

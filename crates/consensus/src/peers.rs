@@ -29,7 +29,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
 /// A peer that lacks more committed entries is not reported as current.
-const MAX_CURRENT_LAG_ENTRIES: u64 = 3;
+pub(crate) const MAX_CURRENT_LAG_ENTRIES: u64 = 3;
 
 /// Describes the process of a peer from which this node last heard.
 pub(crate) struct Peer {

@@ -225,6 +225,8 @@ pub struct Status {
     pub silent_voters: Vec<NodeIndex>,
     /// The voters with corrupt data, if too few others remain for this node to recover.
     pub corrupt_voters: Vec<NodeIndex>,
+    /// The voters that are not current. A follower knows that only of itself, by its own syncs.
+    pub lagging_voters: Vec<NodeIndex>,
     /// The other voters and the subscribed replicas. Only a leader knows them.
     pub peers: Vec<PeerStatus>,
 }

@@ -72,6 +72,7 @@ impl Harness {
                 let status = NodeStatus {
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
+                    lagging_voters: Vec::new(),
                     name,
                     index: 0,
                     role,

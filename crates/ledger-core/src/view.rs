@@ -183,6 +183,8 @@ impl View {
             state_hash: self.state.get_hash(),
             agreement: self.agreement,
             divergence_count: self.divergence_count,
+            // Only consensus knows them, so the session's driver adds them.
+            lagging_voters: Vec::new(),
         }
     }
 

@@ -68,7 +68,10 @@ impl SessionDriver {
             *error = cause;
         }
         let metrics = &self.node.0.metrics;
-        match &response {
+        match &mut response {
+            LedgerResponse::Status { status, .. } => {
+                status.lagging_voters = self.node.get_consensus_status().lagging_voters;
+            }
             LedgerResponse::Answer { .. } => drop(metrics.answers.inc()),
             LedgerResponse::Refused { error, .. } => {
                 metrics.refusals.get_or_create(&[("code", error.get_code())]).inc();

@@ -223,4 +223,7 @@ pub struct NodeStatus {
     pub agreement: Agreement,
     /// How often the node has diverged since its process started.
     pub divergence_count: u32,
+    /// The voters whose synced logs this node knows to be behind. Their heights can be current
+    /// nevertheless. A leader knows this of all voters, and a follower of itself.
+    pub lagging_voters: Vec<NodeIndex>,
 }

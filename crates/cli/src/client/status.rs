@@ -144,12 +144,15 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
             groups = infos.iter().map(Group::from).collect();
         }
     }
+    let lagging_voters: Vec<_> =
+        results.iter().flatten().flat_map(|status| status.lagging_voters.clone()).collect();
     let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
         address,
         reachable: statuses[index].is_some(),
         safe_to_restart: index >= VOTER_COUNT
-            || active_leader
-                .is_some_and(|leader| are_other_voters_current(index, &statuses, leader)),
+            || active_leader.is_some_and(|leader| {
+                are_other_voters_current(index, &statuses, leader, &lagging_voters)
+            }),
         status: statuses[index].clone(),
     });
     let count_members = |is_counted: &dyn Fn(&&Group) -> bool| {
@@ -178,9 +181,15 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
 }
 
 /// With all four, the ledger survives one more failure during the restart.
-fn are_other_voters_current(index: usize, statuses: &[Option<Status>], leader: &Status) -> bool {
+fn are_other_voters_current(
+    index: usize,
+    statuses: &[Option<Status>],
+    leader: &Status,
+    lagging_voters: &[NodeIndex],
+) -> bool {
     let is_current = |status: &Status| {
         status.role != NodeRole::Recovering
+            && !lagging_voters.contains(&status.index)
             && (status.height != leader.height || status.state_hash == leader.state_hash)
             && status.leader == Some(leader.index)
             && status.height + MAX_LAG_BLOCKS >= leader.height

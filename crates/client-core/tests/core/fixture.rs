@@ -311,6 +311,7 @@ impl Fixture {
                     state_hash,
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
+                    lagging_voters: Vec::new(),
                 };
                 LedgerResponse::Status { id, status }
             }

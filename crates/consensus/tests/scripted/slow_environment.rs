@@ -153,6 +153,29 @@ fn leader_whose_disk_stalls_hands_over_so_that_restarted_voters_rejoin() {
 }
 
 #[test]
+fn voters_whose_disks_stall_are_reported_as_lagging() {
+    // With three, nothing commits, so only their own timeouts show it.
+    for (stalled_range, seconds) in [(0..1, 0), (1..3, 0), (1..4, 6)] {
+        let mut cluster = Cluster::start();
+        let voters = cluster.sort_voters();
+        let (leader, stalled) = (voters[0], &voters[stalled_range]);
+        let list_lagging =
+            |cluster: &mut Cluster, node| cluster.get_consensus(node).get_status().lagging_voters;
+        assert!(ALL.into_iter().all(|node| list_lagging(&mut cluster, node).is_empty()));
+        stalled.iter().for_each(|&node| cluster.get_node(node).is_disk_stalled = true);
+        (0..6).for_each(|_| _ = cluster.propose(leader, "block"));
+        cluster.run_for_seconds(seconds + 1);
+        for node in ALL {
+            let is_stalled = stalled.contains(&node);
+            assert_eq!(list_lagging(&mut cluster, node).contains(&node), is_stalled);
+            if seconds == 0 {
+                assert_eq!(list_lagging(&mut cluster, leader).contains(&node), is_stalled);
+            }
+        }
+    }
+}
+
+#[test]
 fn leader_keeps_its_term_while_a_large_entry_crosses_a_slow_link() {
     let mut cluster = Cluster::start();
     let [leader, followers @ ..] = cluster.sort_voters();

@@ -336,6 +336,7 @@ impl Fixture {
                 let status = NodeStatus {
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
+                    lagging_voters: Vec::new(),
                     name: node.to_string(),
                     index: node,
                     role: if node == self.leader { NodeRole::Leader } else { NodeRole::Follower },
