@@ -56,17 +56,16 @@ impl Recovery {
         self.answers.len() + 1 - self.list_voters_with_loss(local).len() >= QUORUM
     }
 
-    /// If one voter knows that the chain has started, an empty log counts as a lost one.
+    /// If one voter knows that the chain has started, a disk without a term counts as a lost one.
+    /// A voter that lost its disk stores that fact before its first term, so an empty log with a
+    /// term is that of a voter that has been cut off since the chain's first start.
     fn list_voters_with_loss(&self, local: &LocalNode) -> Vec<NodeIndex> {
         let has_started = has_chain_started(local)
             || self.answers.values().any(|answer| answer.has_chain_started);
-        let is_lost = |is_corrupt, last_index| is_corrupt || (has_started && last_index == 0);
+        let is_lost = |is_corrupt, term| is_corrupt || (has_started && term == 0);
         let has_loss = |voter: &NodeIndex| match self.answers.get(voter) {
-            Some(answer) => is_lost(answer.is_corrupt, answer.last_position.index),
-            None => {
-                *voter == local.config.node
-                    && is_lost(self.is_corrupt, local.get_log().get_last_index())
-            }
+            Some(answer) => is_lost(answer.is_corrupt, answer.term),
+            None => *voter == local.config.node && is_lost(self.is_corrupt, local.raft.term),
         };
         list_voters().filter(has_loss).collect()
     }
@@ -223,6 +222,9 @@ impl Recovery {
     }
 
     fn adopt_answers(&mut self, local: &mut LocalNode, answers: &BTreeMap<NodeIndex, Answer>) {
+        if has_chain_started(local) || answers.values().any(|answer| answer.has_chain_started) {
+            self.record_empty_disk_as_lost(local);
+        }
         if !self.has_minimum() {
             // The lost state may include a vote in any term up to this one.
             let term = answers.values().map(|answer| answer.term).fold(local.raft.term, Term::max);
@@ -230,25 +232,22 @@ impl Recovery {
             local.raft.vote = to_raft_id(local.config.node);
         }
         self.minimum = answers.values().map(|answer| answer.last_position).max();
-        if has_chain_started(local) || answers.values().any(|answer| answer.has_chain_started) {
-            self.record_empty_log_as_lost(local);
-        }
     }
 
-    /// The log stays a lost one while it is being copied.
-    fn record_empty_log_as_lost(&mut self, local: &LocalNode) {
-        self.is_corrupt |= local.get_log().get_last_index() == 0;
+    /// Precedes the adoption of a term. The log stays a lost one while it is being copied.
+    fn record_empty_disk_as_lost(&mut self, local: &LocalNode) {
+        self.is_corrupt |= local.raft.term == 0;
     }
 
     pub(crate) fn handle_minimum(&mut self, local: &mut LocalNode, position: LogPosition) {
         if self.has_minimum() {
             return;
         }
+        self.record_empty_disk_as_lost(local);
         if local.raft.term < position.term {
             local.raft.become_follower(position.term, raft::INVALID_ID);
         }
         self.minimum = Some(position);
-        self.record_empty_log_as_lost(local);
         self.start_round(BTreeMap::new());
     }
 

@@ -129,7 +129,7 @@ impl Writes {
             waiting_sends: Vec::new(),
         });
         let compact_through = local.raft.mut_store().compact(retained_log_bytes);
-        let has_lost_data = recovery.has_lost_data() && local.get_log().get_last_index() > 0;
+        let has_lost_data = recovery.has_lost_data();
         self.is_loss_stored = (self.is_loss_stored || has_lost_data) && !is_recovered;
         let write = LogWrite {
             has_lost_data,

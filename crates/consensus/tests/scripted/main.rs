@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fixture::{ALL, Cluster};
 use leasehold_consensus::{Body, RaftKind, Role};
-use leasehold_protocol::StateHash;
+use leasehold_protocol::{NodeIndex, StateHash};
 
 #[test]
 fn elects_a_leader_within_the_longest_election_timeout() {
@@ -141,6 +141,50 @@ fn wiped_voter_that_restarts_during_its_catch_up_does_not_count_as_intact() {
     cluster.is_lost = None;
     ALL.into_iter().for_each(|node| cluster.restart_node(node));
     [a, b].into_iter().for_each(|node| cluster.corrupt_node(node));
+    cluster.run_for_seconds(10);
+    assert_eq!(cluster.find_leader(&ALL), None);
+    assert_eq!(cluster.get_consensus(a).get_status().corrupt_voters.len(), 3);
+}
+
+/// Returns the cluster, and a voter that took part in the first polls but has received no entry.
+fn start_without_one_log() -> (Cluster, NodeIndex) {
+    let (mut cluster, empty_node) = (Cluster::default(), 4);
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    while cluster.get_consensus(empty_node).get_status().term == 0 {
+        cluster.take_step();
+    }
+    cluster.isolated = vec![empty_node];
+    let leader = cluster.wait_for_leader(&ALL);
+    cluster.run_for_seconds(1);
+    cluster.propose(leader, "entry");
+    cluster.run_for_seconds(1);
+    (cluster, empty_node)
+}
+
+#[test]
+fn voter_that_has_never_received_an_entry_does_not_count_as_a_lost_disk() {
+    let (mut cluster, empty_node) = start_without_one_log();
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    [0, 1].into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.isolated.clear();
+    cluster.wait_for_leader(&ALL);
+    cluster.run_for_seconds(1);
+    assert_eq!(cluster.get_node(empty_node).disk.get_entry(2).unwrap().data, "entry");
+}
+
+#[test]
+fn wiped_voter_that_has_stored_only_a_term_counts_as_a_lost_disk() {
+    let mut cluster = Cluster::start();
+    let [a, b, c, ..] = cluster.sort_voters();
+    cluster.propose(a, "entry");
+    cluster.is_lost = Some(Box::new(move |(_, to, message)| *to == c && message.is_append()));
+    cluster.wipe_node(c);
+    cluster.run_for_seconds(1);
+    let stored = cluster.get_node(c).disk.get_stored_state();
+    assert!(stored.hard_state.term > 0 && stored.entries.is_empty());
+    cluster.is_lost = None;
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    [a, b].into_iter().for_each(|node| cluster.wipe_node(node));
     cluster.run_for_seconds(10);
     assert_eq!(cluster.find_leader(&ALL), None);
     assert_eq!(cluster.get_consensus(a).get_status().corrupt_voters.len(), 3);
