@@ -17,7 +17,7 @@ the same loss remained within one sync of a power loss. A corrupt mark, and a fa
   so a start can tell three states apart. A complete copy repairs the log. A mixture of valid old and new sectors was never acknowledged, and proves that all earlier bytes were synced.
   An invalid sector is corruption, and a cut of the log then counts as a loss, as it does beside a corrupt mark. A failed sync of either file stops the node.
 - **Rejected.** A mark that is synced in parallel, without the data: a power loss can store three such marks and no entry, which looks like three corrupt entries, so the ledger would stay down. Counting every torn tail as a loss has the same effect.
-- **Cost.** A slow disk writes each byte twice, and has a file of 4 MiB. Its first two or three writes after a start, and those above 3.8 MB, take two syncs in turn.
+- **Cost.** A slow disk writes each byte twice, and has a file of 4 MiB. Its first two slow writes after a start, and those above 3.8 MB, take two syncs in turn.
 - **Assumes** that a power loss does not tear a sector of 512 bytes. If it does, that voter counts as lost, and no data is.
 - **Tests.** `storage/tests/slow_disk.rs`, `invalid_record_is_a_loss_if_the_sync_mark_is_corrupt_too`, and the cases `consensus/slow-mark-sync-hides-corruption` and `consensus/slow-disks-hide-corruption`.
 

@@ -39,12 +39,12 @@ impl Storage {
             self.sync_log_and_copy(byte_count as u32)?
         } else {
             let log_duration = measure_duration(|| self.sync_log())?;
+            if log_duration > SLOW_SYNC_DURATION {
+                self.tail_copy.prepare_file();
+            }
             log_duration.min(measure_duration(|| self.sync_mark.sync_file())?)
         };
         self.is_disk_slow = shorter_duration > SLOW_SYNC_DURATION;
-        if self.is_disk_slow {
-            self.tail_copy.prepare_file();
-        }
         Ok(())
     }
 
