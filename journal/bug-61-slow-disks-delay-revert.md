@@ -5,6 +5,9 @@
 - **Cause.** A lease expired by height alone, so its 15 blocks took as long as the blocks did.
 - **Fix.** The leader also expires a lease whose renewal has been due for one TTL of time (6 s), which block version 5 accepts
   before the expiry height. A renewal is due 3 blocks after the last one's reference height. Each gap between two blocks counts for at most 1.5 s.
+- **Second fix.** That took about 8 blocks, so it held only up to blocks of 1.8 s, and not across an election. An executor reports its demand after every block, so the leader now also expires a lease
+  from which no report, commit or upload has arrived for one TTL since a report was due. A new leader applies that during its grace too. The state accepts an expiry 3 blocks after the last renewal.
+  For this rule a gap counts up to 3 s, if the previous one was as long and neither exceeded 4 s. So a single outage still counts as 1.5 s.
 
 ## Why a record still has one writer
 
@@ -16,7 +19,7 @@ Let `R` be the lease's `renewal_height`: that of its last commit, or of its regi
 3. The leader counts from a moment at which it had published `R` or a later block, on its own monotonic clock, and never counts more than has elapsed.
    It waits for `lease_ttl_blocks` times 400 ms. With a drift of 1% on each clock, every fence of step 1 has then passed.
 4. The leader reads `R` from the open block's state just before it applies the expiry, and the state refuses an expiry within 3 blocks of a renewal.
-   So no commit comes between the measurement and the expiry, and none is accepted afterwards.
+   Both rules count from the publication of `R` or later. So no commit comes between the measurement and the expiry, and none is accepted afterwards.
 
 The argument uses no other node's clock, and no earlier leader's. Revoke deadlines stay in blocks: an executor that has missed a revoke can still move its fence.
 
@@ -25,15 +28,19 @@ The argument uses no other node's clock, and no earlier leader's. Revoke deadlin
 At the normal rate an executor has 12 blocks, or 4.8 s, for a due renewal, and the height always comes first. The timed rule leaves it at least 6 s and
 4 blocks. An outage counts as 1.5 s, and each leader starts from zero, so an outage expires nothing. A queued commit of the lease goes before its expiry.
 
+The second rule leaves it 6 s and at least 2 blocks for any message, which is no less time than it has at the normal rate. That is its cost: with slow blocks, an executor
+that is cut off for 6 s and one block now loses its lease, as it does with normal ones.
+
 ## What remains
 
-- The records are free after at most about 8 slow blocks, so the bound holds up to a block time of about 1.8 s. Fewer blocks would leave a healthy executor
-  no second attempt at a renewal, unless it renewed in every block.
-- An election restarts the count, so slow disks together with an election can exceed 15 s. A count on every voter would not help by itself: the new leader's 5 blocks of grace take that long.
+- The records are free after at most 4 slow blocks, so the bound holds up to a block time of about 3.6 s. Fewer blocks would revert a healthy executor for one lost report.
+  Above 7.5 s no rule can hold it: the expiry waits for one block, and takes another.
+- A new leader counts from zero, because it cannot know when its predecessor last heard of the executor. An election takes three syncs, so with one the bound holds up to blocks of about 1 s.
 - The deadlines of revokes and of reassignments are in blocks.
 
 ## Tests
 
 `expires_a_silent_lease_by_time_while_blocks_are_slow` and its neighbours in `ledger-core/tests/node/leases.rs`, and the case `known/slow-disks-delay-revert`.
 The simulator checks P2 and P5 under slow disks, and counts these expiries as `lease.expired_by_time`: 2,000 seeds passed, with 64 of them.
-The case `known/very-slow-disks-delay-revert` is an expected failure.
+`expires_a_lease_within_15_s_of_its_last_report_while_blocks_are_very_slow`, its neighbours and the case `known/very-slow-disks-delay-revert` test the second rule.
+The case `known/blocks-above-4-s-delay-revert` is an expected failure.

@@ -87,7 +87,7 @@ impl Leader {
         let seal_time = now + BLOCK_TIME;
         Self {
             term,
-            builder: Builder::new(*state.get_parameters(), read_cpu_clock),
+            builder: Builder::new(state, read_cpu_clock),
             phase: Phase::Idle(now),
             seal_time,
             has_new_commits: false,
@@ -122,6 +122,7 @@ impl Leader {
         command: Command,
         outputs: &mut VecDeque<Output>,
     ) {
+        self.builder.observe_command(&command, state.get_height());
         match command {
             Command::Submit { requester, principal, transaction } => {
                 let waiter = Waiter { requester, needs_receipt: true };

@@ -49,7 +49,10 @@ await runCase(async (isControl) => {
   let response;
   await pollUntil(15000, async () => (response = await requestJson(url, 7000)).status === 200);
   if (response.status !== 200)
-    return { hasPassed: !isControl, message: `the ledger stays down: ${JSON.stringify(response.body)}` };
+    return {
+      hasPassed: !isControl,
+      message: `the ledger stays down: ${JSON.stringify(response.body)}`,
+    };
   const value = Buffer.from(response.body.records[0].value, "base64").toString();
   return {
     hasPassed: value === VALUE,

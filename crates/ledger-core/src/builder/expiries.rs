@@ -7,16 +7,19 @@ use leasehold_protocol::{Body, Expiry, Height, SignedTransaction, Time};
 use super::silence_timer::SilenceTimer;
 
 /// Lives for one term of leadership.
-#[derive(Default)]
 pub(super) struct ExpiryPolicy {
     /// Includes the open block.
     block_count: u64,
     /// The last `State::count_pending_reclaims`, and the height at which it changed.
     reclaim_progress: Option<(usize, Height)>,
-    silence_timer: SilenceTimer,
+    pub silence_timer: SilenceTimer,
 }
 
 impl ExpiryPolicy {
+    pub fn new(state: &State) -> Self {
+        Self { block_count: 0, reclaim_progress: None, silence_timer: SilenceTimer::new(state) }
+    }
+
     /// `state` is the published one.
     pub fn begin_block(&mut self, now: Time, state: &State) {
         self.silence_timer.record_sample(now, state);
@@ -40,17 +43,22 @@ impl ExpiryPolicy {
                 _ => true,
             });
         }
-        if !is_new_leader {
-            expiries.extend(self.iterate_timed_expiries(state));
-        }
+        expiries.extend(self.iterate_timed_expiries(state, is_new_leader));
         expiries
     }
 
-    /// Leaves out the leases that have reached their expiry height.
-    fn iterate_timed_expiries(&self, state: &State) -> impl Iterator<Item = SignedTransaction> {
-        let height = state.get_height();
+    /// Leaves out the leases that expire by their height.
+    fn iterate_timed_expiries(
+        &self,
+        state: &State,
+        is_new_leader: bool,
+    ) -> impl Iterator<Item = SignedTransaction> {
+        let (height, timer) = (state.get_height(), &self.silence_timer);
         let silent = state.iterate_leases().map(|lease| &lease.info).filter(move |info| {
-            height < info.expiry_height && self.silence_timer.is_silent(state, info)
+            let grace_blocks = if is_new_leader { LEADER_GRACE_BLOCKS } else { 0 };
+            height < info.expiry_height + grace_blocks
+                && (timer.has_missed_reports(info)
+                    || (!is_new_leader && timer.has_missed_renewal(state, info)))
         });
         silent.map(move |info| state.create_expiry(height, Expiry::Lease(info.id)))
     }

@@ -24,8 +24,8 @@ use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
-    Block, Body, Demand, Error, LeaseId, Parameters, Part, PrincipalId, Receipt, SignedTransaction,
-    StateHash, Time, TransactionId,
+    Block, Body, Demand, Error, Height, LeaseId, Parameters, Part, PrincipalId, Receipt,
+    SignedTransaction, StateHash, Time, TransactionId,
 };
 pub use work_meter::CpuClock;
 use work_meter::WorkMeter;
@@ -33,7 +33,7 @@ pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;
 
 use crate::preview::Preview;
-use crate::{BlockRecord, Class, ConnectionId, PerClass};
+use crate::{BlockRecord, Class, Command, ConnectionId, PerClass};
 
 /// The usual time from opening a block until its seal. It covers the execution of the queued
 /// transactions, a round trip between sites, and the encoding of a whole block by one executor.
@@ -160,7 +160,8 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub fn new(parameters: Parameters, read_cpu_clock: CpuClock) -> Self {
+    pub fn new(state: &State, read_cpu_clock: CpuClock) -> Self {
+        let parameters = *state.get_parameters();
         let block_writes = parameters.budget.get_block_writes();
         let classes = [Class::Control, Class::Resume, Class::Join, Class::Delegate, Class::Direct];
         Self {
@@ -173,7 +174,7 @@ impl Builder {
             average_writes: PerClass::default(),
             backlog_writes: 0,
             average_late_writes: 0.0,
-            expiries: ExpiryPolicy::default(),
+            expiries: ExpiryPolicy::new(state),
         }
     }
 
@@ -258,6 +259,18 @@ impl Builder {
         demand: Demand,
     ) {
         self.credits.record_demand(now, lease, connection, demand);
+    }
+
+    /// Notes a sign of life of the executor that sent `command`. `height` is the published one.
+    pub fn observe_command(&mut self, command: &Command, height: Height) {
+        let timer = &mut self.expiries.silence_timer;
+        match *command {
+            Command::Demand { lease, .. } => timer.record_report(lease, height),
+            Command::Commit { lease, .. } | Command::Upload { lease, .. } => {
+                timer.record_upload(lease, height);
+            }
+            _ => {}
+        }
     }
 
     pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use leasehold_consensus::Event;
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Height, LeaseEvent, LeaseId};
+use leasehold_protocol::{Demand, Height, LeaseEvent, LeaseId};
 
 use crate::fixture::*;
 
@@ -200,4 +201,82 @@ fn applies_a_renewal_that_arrives_just_before_a_timed_expiry() {
     node.open_block();
     node.send_renewal(lease);
     assert!((0..6).all(|_| run_slow_block(&mut node, lease, 1100)));
+}
+
+fn send_demand(node: &mut Node) {
+    node.send_request(EXECUTOR, LedgerRequest::Demand(Demand::default()));
+}
+
+/// Returns a node whose executor has reported its demand after each of several slow blocks.
+fn start_reporting_executor(commit_ms: u64) -> (Node, LeaseId) {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    for _ in 0..8 {
+        node.send_renewal(lease);
+        assert!(run_slow_block(&mut node, lease, commit_ms));
+        send_demand(&mut node);
+    }
+    (node, lease)
+}
+
+#[test]
+fn expires_a_lease_within_15_s_of_its_last_report_while_blocks_are_very_slow() {
+    for commit_ms in (0..=3500).step_by(50) {
+        let (mut node, lease) = start_reporting_executor(commit_ms);
+        let send_time = node.now;
+        node.send_renewal(lease);
+        assert!(run_slow_block(&mut node, lease, commit_ms));
+        let state = node.get_view().state.clone();
+        let expiry_height = state.find_lease(lease).unwrap().info.expiry_height;
+        let fence_delay =
+            Duration::from_millis(390 * expiry_height.count_since(state.get_height()));
+        while run_slow_block(&mut node, lease, commit_ms) {}
+        let seal_delay = node.now - send_time - Duration::from_millis(commit_ms);
+        assert!(seal_delay > fence_delay, "it precedes the fence: {seal_delay:?}");
+        let delay = node.now - send_time;
+        assert!(delay <= Duration::from_secs(15), "{delay:?} with commits of {commit_ms} ms");
+    }
+}
+
+#[test]
+fn new_leader_expires_a_lease_that_never_reports_after_one_ttl_of_slow_blocks() {
+    for commit_ms in (500..=1500).step_by(50) {
+        let (mut node, lease) = start_reporting_executor(commit_ms);
+        node.win_election();
+        let start_time = node.now;
+        while run_slow_block(&mut node, lease, commit_ms) {}
+        let (delay, block_time) = (node.now - start_time, Duration::from_millis(commit_ms + 150));
+        let ttl = Duration::from_secs(6);
+        assert!(delay > ttl, "{delay:?} with commits of {commit_ms} ms");
+        assert!(
+            delay <= ttl + BLOCK_TIME + 2 * block_time,
+            "{delay:?} with commits of {commit_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn keeps_a_lease_whose_executor_reports_only_after_every_second_block() {
+    for commit_ms in [0, 1100, 2500, 3500, 5000, 60_000] {
+        let (mut node, lease) = start_reporting_executor(commit_ms);
+        for index in 0..30 {
+            if index % 6 == 0 {
+                node.send_renewal(lease);
+            }
+            if index % 2 == 0 {
+                send_demand(&mut node);
+            }
+            assert!(run_slow_block(&mut node, lease, commit_ms), "{commit_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn an_outage_counts_as_at_most_1500_ms_of_a_missing_report() {
+    for outage_ms in [2000, 3500, 600_000] {
+        let (mut node, lease) = start_reporting_executor(0);
+        assert!(run_slow_block(&mut node, lease, 0));
+        assert!(run_slow_block(&mut node, lease, outage_ms));
+        assert!((0..11).all(|_| run_slow_block(&mut node, lease, 0)), "{outage_ms} ms");
+    }
 }

@@ -14,7 +14,7 @@ use crate::{Lease, State};
 /// The signer of expiries.
 pub(super) const BUILDER_KEY: PublicKey = PublicKey([0; 32]);
 
-/// The least distance from a lease's due renewal to an expiry before its expiry height.
+/// The least distance from a lease's last renewal to an expiry before its expiry height.
 const MIN_SILENT_BLOCKS: u64 = 3;
 
 impl State {
@@ -157,9 +157,7 @@ impl PendingBlock {
                 let info = &self.state.get_live_lease(lease)?.info;
                 // Only the leader knows whether the TTL has passed in time.
                 let expiry_height = match self.state.uses_rules_of(BlockVersion::Five) {
-                    true => info
-                        .expiry_height
-                        .min(self.state.compute_due_height(info) + MIN_SILENT_BLOCKS),
+                    true => info.expiry_height.min(info.renewal_height + MIN_SILENT_BLOCKS),
                     false => info.expiry_height,
                 };
                 if self.get_height() < expiry_height {
