@@ -55,6 +55,7 @@ pub enum Body {
         term: Term,
         last_position: LogPosition,
         leads: bool,
+        /// False also while the sender's disk has stalled, because it can then elect nobody.
         is_recovered: bool,
         has_chain_started: bool,
     },

@@ -163,6 +163,7 @@ impl Consensus {
                 from,
                 round,
                 needs_minimum,
+                self.writes.is_stalled(now),
             ),
             Body::PollAnswer {
                 round,

@@ -132,6 +132,7 @@ impl Recovery {
         from: NodeIndex,
         round: u64,
         needs_minimum: bool,
+        is_disk_stalled: bool,
     ) {
         let leads = local.is_leader();
         if is_voter(from) {
@@ -145,7 +146,7 @@ impl Recovery {
                     term,
                     last_position,
                     leads,
-                    is_recovered: self.is_complete(),
+                    is_recovered: self.is_complete() && !is_disk_stalled,
                     has_chain_started,
                 }
             };

@@ -115,6 +115,24 @@ fn candidate_whose_disk_stalls_does_not_prevent_the_next_election() {
 }
 
 #[test]
+fn restarted_voters_wait_for_no_election_that_needs_a_stalled_disk() {
+    // Until its timeout of 5 s, the stalled disk may be a slow one.
+    for (stalled_seconds, election_seconds) in [(0, 8), (6, 2)] {
+        for offset in 1..4 {
+            let mut cluster = Cluster::start();
+            let [leader, followers @ ..] = cluster.sort_voters();
+            cluster.get_node(followers[offset]).is_disk_stalled = true;
+            if stalled_seconds > 0 {
+                cluster.propose(leader, "entry");
+            }
+            cluster.run_for_seconds(stalled_seconds);
+            [leader, followers[0]].into_iter().for_each(|node| cluster.restart_node(node));
+            wait_for_leader(&mut cluster, &ALL, election_seconds);
+        }
+    }
+}
+
+#[test]
 fn leader_whose_entries_reach_nobody_is_replaced() {
     let mut cluster = Cluster::start();
     let [leader, followers @ ..] = cluster.sort_voters();
