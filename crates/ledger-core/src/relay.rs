@@ -10,15 +10,19 @@ use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
 use leasehold_protocol::{Error, Height, NodeIndex, PrincipalId, SignedTransaction};
 
-use crate::{Requester, View};
+use crate::{Class, PerClass, Requester, View};
 
 /// A request without a response is sent again after this many blocks.
 const RESEND_BLOCKS: u64 = 5;
 const MAX_PENDING_BYTES: usize = 64 * 1024 * 1024;
-/// The blocks of writes that a node relays between two commits, for one principal and in all. The
-/// leader queues no more of one class, and further messages would displace those of consensus.
+/// Each class may have this much pending, whatever the other classes have.
+const GUARANTEED_PENDING_BYTES: usize = 4 * 1024 * 1024;
+/// The blocks of writes that a node relays between two commits, for one principal's class and in all.
+/// The leader queues no more of one class, and further messages would displace those of consensus.
 const PRINCIPAL_LIMIT_BLOCKS: u32 = 2;
 const TOTAL_LIMIT_BLOCKS: u32 = 8;
+/// What each class may relay beyond the total limit, so that writes cannot keep a revoke out.
+const GUARANTEED_BLOCKS: u32 = 1;
 
 pub(crate) struct PendingRelay {
     pub requester: Requester,
@@ -32,11 +36,11 @@ pub(crate) struct Relays {
     /// The leader and its term, once that leader has committed an entry here.
     target: Option<(NodeIndex, Term)>,
     pending: BTreeMap<RequestId, PendingRelay>,
-    pending_bytes: usize,
+    pending_bytes: PerClass<usize>,
     request_count: u32,
     /// The writes that were relayed since the last commit.
-    recent_writes: BTreeMap<PrincipalId, u32>,
-    total_recent_writes: u32,
+    recent_writes: BTreeMap<(PrincipalId, Class), u32>,
+    class_writes: PerClass<u32>,
 }
 
 impl Relays {
@@ -49,13 +53,13 @@ impl Relays {
         if std::mem::replace(&mut self.target, target) == target {
             return Vec::new();
         }
-        self.pending_bytes = 0;
+        self.pending_bytes = PerClass::default();
         std::mem::take(&mut self.pending).into_values().map(|relay| relay.requester).collect()
     }
 
     pub fn reset_recent_writes(&mut self) {
         self.recent_writes.clear();
-        self.total_recent_writes = 0;
+        self.class_writes = PerClass::default();
     }
 
     /// Counts `transaction` toward the limits of the current block, or refuses it.
@@ -67,16 +71,18 @@ impl Relays {
     ) -> Result<(), Error> {
         let budget = view.state.get_parameters().budget;
         let convert_to_writes = |block_count| budget.get_block_writes().saturating_mul(block_count);
-        let principal_writes = self.recent_writes.entry(principal).or_default();
+        let class = classify_transaction(transaction);
+        let principal_writes = self.recent_writes.entry((principal, class)).or_default();
         if *principal_writes >= convert_to_writes(PRINCIPAL_LIMIT_BLOCKS)
-            || self.total_recent_writes >= convert_to_writes(TOTAL_LIMIT_BLOCKS)
+            || (self.class_writes.0.iter().sum::<u32>() >= convert_to_writes(TOTAL_LIMIT_BLOCKS)
+                && self.class_writes[class] >= convert_to_writes(GUARANTEED_BLOCKS))
         {
             let reason = "this node has relayed as many writes as the leader can queue".to_owned();
             return Err(Error::Overloaded { reason, retry_after_ms: 400 });
         }
         let write_count = budget.count_writes(transaction.get_footprint());
         *principal_writes += write_count;
-        self.total_recent_writes += write_count;
+        self.class_writes[class] += write_count;
         Ok(())
     }
 
@@ -88,7 +94,10 @@ impl Relays {
         height: Height,
     ) -> Result<RequestId, Error> {
         let (_, term) = self.target.ok_or(Error::NotLeader { leader: None })?;
-        if self.pending_bytes > MAX_PENDING_BYTES {
+        let class = classify_transaction(transaction);
+        if self.pending_bytes.0.iter().sum::<usize>() > MAX_PENDING_BYTES
+            && self.pending_bytes[class] > GUARANTEED_PENDING_BYTES
+        {
             let reason = format!("this node is relaying {MAX_PENDING_BYTES} bytes of transactions");
             return Err(Error::Overloaded { reason, retry_after_ms: 400 });
         }
@@ -100,7 +109,7 @@ impl Relays {
         if self.pending.contains_key(&id) {
             return self.add_request(requester, transaction, height);
         }
-        self.pending_bytes += transaction.encoding.len();
+        self.pending_bytes[class] += transaction.encoding.len();
         let (transaction, resend_height) = (transaction.clone(), height + RESEND_BLOCKS);
         self.pending.insert(id, PendingRelay { requester, transaction, resend_height });
         Ok(id)
@@ -108,7 +117,8 @@ impl Relays {
 
     pub fn take_requester(&mut self, id: RequestId) -> Option<Requester> {
         let relay = self.pending.remove(&id)?;
-        self.pending_bytes -= relay.transaction.encoding.len();
+        self.pending_bytes[classify_transaction(&relay.transaction)] -=
+            relay.transaction.encoding.len();
         Some(relay.requester)
     }
 
@@ -123,6 +133,10 @@ impl Relays {
             (id, &*relay)
         })
     }
+}
+
+fn classify_transaction(signed: &SignedTransaction) -> Class {
+    Class::classify(signed.transaction.body.get_kind(), signed.get_footprint())
 }
 
 struct SeenRequest {

@@ -135,3 +135,21 @@ fn a_follower_relays_a_bounded_number_of_writes_per_block_and_principal() {
         assert_eq!(node.forwarded.len(), 4 * BLOCK_WRITES as usize);
     }
 }
+
+#[test]
+fn a_follower_relays_other_classes_while_direct_writes_exceed_its_limits() {
+    let mut node = Node::start_recovering();
+    node.deliver_event(Event::Recovered);
+    node.deliver_event(Event::Following { leader: Some(3) });
+    node.append_entry(Default::default());
+    node.commit_log();
+    let mut count_refusals = |body: &Body, request_count| {
+        for _ in 0..request_count {
+            let transaction = node.sign_body(ALICE, body.clone());
+            node.send_request(ALICE, LedgerRequest::Relay { id: 1, transaction });
+        }
+        count_responses(&mut node, ALICE, "overloaded")
+    };
+    assert_eq!(count_refusals(&create_write("a", b"1"), 3 * BLOCK_WRITES), BLOCK_WRITES as usize);
+    assert_eq!(count_refusals(&create_delegate("match"), 1), 0);
+}
