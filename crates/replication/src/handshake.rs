@@ -68,5 +68,6 @@ fn peer_format_is_pinned() {
         .add_sample("hello", hello.encode())
         .add_type::<Hello>("hello")
         .add_type::<leasehold_consensus::Message>("message")
+        .add_type::<Option<crate::snapshot_transfer::Cursor>>("snapshot cursor")
         .assert_pinned();
 }

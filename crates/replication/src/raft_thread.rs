@@ -19,7 +19,7 @@ use leasehold_os::read_clock;
 use leasehold_protocol::{NodeIndex, StateHash, Time};
 use tokio::sync::oneshot;
 
-use crate::files::lock;
+use crate::files::{close_in_background, lock};
 use crate::storage::LogReader;
 use crate::transport::Transport;
 use crate::{Application, SnapshotReader, Storage, WrittenSnapshot};
@@ -187,6 +187,10 @@ impl RaftThread {
                 }
             }
             Input::SetRestartPoint(snapshot) => {
+                // This node has caught up without it.
+                if let Some(partial) = lock(&self.transport.partial_fetch).take() {
+                    close_in_background(partial);
+                }
                 if consensus.set_restart_point(snapshot.metadata) {
                     self.restart_points.push_back(snapshot);
                 }

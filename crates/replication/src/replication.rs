@@ -286,6 +286,7 @@ fn start_transport(
         connector: Connector::new(client_tls),
         inputs: inputs.clone(),
         snapshots: storage.snapshots.clone(),
+        partial_fetch: Mutex::default(),
         bulk_runtime: bulk_handle,
         state_source,
         routes: Mutex::default(),

@@ -1,7 +1,7 @@
 //! Snapshot files: a header, then checksummed chunks of the application's bytes, then an empty one.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, Read, Write};
+use std::io::{self, BufRead, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,14 +10,16 @@ use leasehold_consensus::{LogPosition, SnapshotMetadata};
 use leasehold_protocol::ChainId;
 
 use crate::files::{
-    PathContext, close_in_background, compute_checksum, describe_corruption, encode_header,
-    get_array, read_header, read_if_complete, sync_directory,
+    HEADER_BYTES, PathContext, close_in_background, compute_checksum, describe_corruption,
+    encode_header, get_array, read_header, read_if_complete, sync_directory,
 };
 
 const SNAPSHOT_MAGIC: [u8; 8] = *b"LSHD-SNP";
 pub(crate) const CHUNK_BYTES: usize = 1 << 20;
 /// Frequent syncs keep the dirty pages few, so that the log's own syncs do not queue behind them.
 const CHUNKS_PER_SYNC: u32 = 16;
+/// A chunk's length and checksum.
+const CHUNK_HEADER_BYTES: usize = 8;
 const PENDING_EXTENSION: &str = "pending";
 
 #[derive(Clone)]
@@ -80,25 +82,22 @@ impl SnapshotStore {
         position: LogPosition,
         write_contents: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<WrittenSnapshot> {
+        let mut pending = self.create_file(position)?;
+        write_contents(&mut pending.writer).with_path(&pending.snapshot.path)?;
+        pending.finish()
+    }
+
+    pub(crate) fn create_file(&self, position: LogPosition) -> io::Result<PendingSnapshot> {
         let name = format!("snapshot-{:016x}.{PENDING_EXTENSION}", rand::random::<u64>());
-        let path = self.directory.join(name);
         let metadata = SnapshotMetadata { position, byte_count: 0 };
-        let mut snapshot = WrittenSnapshot { path, metadata };
-        let write = || {
-            let mut file = File::create_new(&snapshot.path)?;
-            let fields = [position.term, position.index];
-            file.write_all(&encode_header(SNAPSHOT_MAGIC, self.chain_id, fields))?;
-            let mut writer = ChunkWriter { file, chunk: Vec::new(), chunk_count: 0 };
-            write_contents(&mut writer)?;
-            if !writer.chunk.is_empty() {
-                writer.write_chunk()?;
-            }
-            writer.write_chunk()?;
-            writer.file.sync_data()?;
-            Ok(writer.file.metadata()?.len())
-        };
-        snapshot.metadata.byte_count = write().with_path(&snapshot.path)?;
-        Ok(snapshot)
+        let snapshot = WrittenSnapshot { path: self.directory.join(name), metadata };
+        let mut file = File::create_new(&snapshot.path).with_path(&snapshot.path)?;
+        let header = encode_header(SNAPSHOT_MAGIC, self.chain_id, [position.term, position.index]);
+        file.write_all(&header).with_path(&snapshot.path)?;
+        Ok(PendingSnapshot {
+            writer: ChunkWriter { file, chunk: Vec::new(), chunk_count: 0 },
+            snapshot,
+        })
     }
 
     pub(crate) fn install(&self, snapshot: WrittenSnapshot) -> io::Result<()> {
@@ -109,6 +108,32 @@ impl SnapshotStore {
         self.has_restart_point.store(true, Ordering::Release);
         close_in_background(replaced_file);
         Ok(())
+    }
+}
+
+/// A snapshot that is being written. Dropping it deletes the file.
+pub(crate) struct PendingSnapshot {
+    writer: ChunkWriter,
+    snapshot: WrittenSnapshot,
+}
+
+impl PendingSnapshot {
+    pub(crate) fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.writer.write_all(bytes).with_path(&self.snapshot.path)
+    }
+
+    pub(crate) fn finish(self) -> io::Result<WrittenSnapshot> {
+        let Self { mut writer, mut snapshot } = self;
+        let mut write_end = || {
+            if !writer.chunk.is_empty() {
+                writer.write_chunk()?;
+            }
+            writer.write_chunk()?;
+            writer.file.sync_data()?;
+            Ok(writer.file.metadata()?.len())
+        };
+        snapshot.metadata.byte_count = write_end().with_path(&snapshot.path)?;
+        Ok(snapshot)
     }
 }
 
@@ -192,8 +217,23 @@ impl SnapshotReader {
         self.metadata
     }
 
+    /// Must precede all reads. Only the last chunk is shorter than `CHUNK_BYTES`.
+    pub(crate) fn skip_chunks(&mut self, chunk_count: u32) -> io::Result<()> {
+        let Some(last_number) = chunk_count.checked_sub(1) else { return Ok(()) };
+        let stride = (CHUNK_HEADER_BYTES + CHUNK_BYTES) as u64;
+        let offset = HEADER_BYTES as u64 + u64::from(last_number) * stride;
+        if offset >= self.metadata.byte_count {
+            return Err(io::Error::other(format!("the snapshot has no chunk {last_number}")));
+        }
+        self.file.seek(SeekFrom::Start(offset)).with_path(&self.path)?;
+        self.chunk_count = last_number;
+        let byte_count = self.fill_buf()?.len();
+        self.consume(byte_count);
+        Ok(())
+    }
+
     fn read_chunk(&mut self) -> io::Result<()> {
-        let mut header = [0; 8];
+        let mut header = [0; CHUNK_HEADER_BYTES];
         let mut chunk = std::mem::take(&mut self.chunk).into_inner();
         let has_header = read_if_complete(&mut self.file, &mut header)?;
         let length = u32::from_le_bytes(get_array(&header, 0)) as usize;

@@ -26,6 +26,7 @@ use crate::handshake::{GenesisMismatch, Hello};
 use crate::raft_thread::{Input, InputSender};
 use crate::send_queue::{Queue, create_queue};
 use crate::snapshot::SnapshotStore;
+use crate::snapshot_transfer::PartialFetch;
 
 const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -90,6 +91,8 @@ pub(crate) struct Transport {
     pub(crate) connector: Connector,
     pub(crate) inputs: InputSender,
     pub(crate) snapshots: SnapshotStore,
+    /// The interrupted transfer of a restart point, until the next fetch or restart point.
+    pub(crate) partial_fetch: Mutex<Option<PartialFetch>>,
     pub(crate) bulk_runtime: Handle,
     pub(crate) state_source: StateSource,
     pub(crate) routes: Mutex<Routes<(NodeIndex, Lane), Queue>>,

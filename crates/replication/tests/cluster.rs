@@ -1,7 +1,7 @@
 //! Five voters and a replica in one process, with real sockets and files.
 
 use std::io::{self, Read};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -215,6 +215,44 @@ fn wiped_voter_and_new_replica_start_from_a_snapshot() {
         cluster.wait_for_convergence();
     }
     assert_eq!(cluster.get_node(5).0.get_status().role, Role::Replica);
+}
+
+/// Returns the address of a proxy that ends each connection after `max_bytes` from `target`.
+fn start_cutting_proxy(target: SocketAddr, max_bytes: u64) -> SocketAddr {
+    let listener = TcpListener::bind((target.ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(target) else { continue };
+            let (client, server) = (Arc::new(client), Arc::new(server));
+            for (from, to) in [(client.clone(), server.clone()), (server, client)] {
+                std::thread::spawn(move || {
+                    _ = io::copy(&mut (&*from).take(max_bytes), &mut &*to);
+                    _ = (to.shutdown(Shutdown::Write), from.shutdown(Shutdown::Read));
+                });
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn snapshot_transfer_continues_on_a_new_connection() {
+    let mut cluster = Cluster::start();
+    cluster.commit_entries(5, 1000);
+    cluster.wait_for_convergence();
+    let padding: Vec<u8> = (0..5_500_000).map(|_| rand::random()).collect();
+    cluster.expected.extend(&padding);
+    for (_, state) in cluster.nodes.iter().flatten() {
+        state.0.lock().unwrap().committed.extend(&padding);
+    }
+    cluster.write_snapshots();
+    for address in &mut cluster.addresses[..5] {
+        *address = start_cutting_proxy(*address, 2_500_000);
+    }
+    cluster.start_node(5);
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_node(5).1.0.lock().unwrap().restore_count, 1);
 }
 
 #[test]
