@@ -19,6 +19,8 @@ use crate::transport::{Closed, Transport};
 
 const CHUNK_BYTES: usize = 256 * 1024;
 const CHUNK_QUEUE_LENGTH: usize = 8;
+/// A backup cannot be resumed, so it outlasts TCP's backoff after a burst of lost packets.
+const BACKUP_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Longer than an election timeout, after which a leader abandons a transfer.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -52,6 +54,7 @@ pub(crate) async fn run_operation(
             transfer_leadership(node, target).await.map_err(refuse)?;
         }
         NodeOperation::Backup => {
+            transport.set_write_timeout(BACKUP_WRITE_TIMEOUT);
             let mut chunks = serialize_state(state);
             while let Some(bytes) = chunks.recv().await {
                 send_response(transport, &LedgerResponse::BackupChunk { id, bytes }).await?;

@@ -17,6 +17,8 @@ pub(crate) trait Transport: Send {
     fn read_payload(&mut self) -> impl Future<Output = Result<Option<Bytes>, Closed>> + Send;
     /// Fails once the client has accepted no byte for `WRITE_TIMEOUT`.
     fn write_payload(&mut self, payload: Bytes) -> impl Future<Output = Result<(), Closed>> + Send;
+    /// Replaces `WRITE_TIMEOUT`. A WebSocket, which no operator's command uses, keeps it.
+    fn set_write_timeout(&mut self, _timeout: Duration) {}
 }
 
 impl Transport for FrameReader<Stream> {
@@ -33,5 +35,9 @@ impl Transport for FrameReader<Stream> {
 
     async fn write_payload(&mut self, payload: Bytes) -> Result<(), Closed> {
         write_frame(self.get_mut(), &payload).await.map_err(|_| Closed(None))
+    }
+
+    fn set_write_timeout(&mut self, timeout: Duration) {
+        self.get_mut().set_write_timeout(timeout);
     }
 }

@@ -27,6 +27,11 @@ impl NodeConnection {
         Ok(Self { reader, writer, nonce, received: Default::default() })
     }
 
+    /// Makes a response fail once no byte has arrived for `timeout`, however long it takes in all.
+    pub fn set_idle_timeout(&mut self, timeout: Duration) {
+        self.reader.set_idle_timeout(timeout);
+    }
+
     /// A refusal is an error that downcasts to `leasehold_protocol::Error`.
     pub async fn send_request(&mut self, request: &LedgerRequest) -> Result<LedgerResponse> {
         write_frame(&mut self.writer, &encode_value(request)).await?;

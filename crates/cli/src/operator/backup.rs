@@ -15,15 +15,14 @@ use leasehold_deployment::{
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
 use leasehold_protocol::{NodeRole, StateHash};
-use leasehold_rpc::limit_duration;
 
 use super::ProfileArguments;
 use super::nodes::{ConnectedNode, connect_to_nodes, take_named_node};
 use super::pending_backup::PendingBackup;
 use crate::init::{DeploymentArguments, print_principal_commands};
 
-/// For each chunk.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Limits silence only, because a chunk can take any time on a slow link.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct BackupArguments {
@@ -109,15 +108,15 @@ async fn download_state(
     profile: &Profile,
     output: &mut impl Write,
 ) -> Result<StateHash> {
-    let request = source.start_operation(profile, NodeOperation::Backup);
-    let mut response = limit_duration(RESPONSE_TIMEOUT, request).await?;
+    source.connection.set_idle_timeout(IDLE_TIMEOUT);
+    let mut response = source.start_operation(profile, NodeOperation::Backup).await?;
     loop {
         match response {
             LedgerResponse::BackupChunk { bytes, .. } => output.write_all(&bytes)?,
             LedgerResponse::Operated { state_hash, .. } => return Ok(state_hash),
             response => bail!("expected a part of a backup, received {response:?}"),
         }
-        response = limit_duration(RESPONSE_TIMEOUT, source.connection.receive_response()).await?;
+        response = source.connection.receive_response().await?;
     }
 }
 
