@@ -27,7 +27,7 @@ pub use last_principals::{PrincipalCopies, load_principal_copies};
 use leasehold_config::{
     CONFIG_VERSION, GenesisFile, HashedFile, LastPrincipals, PUBLIC_FILE_MODE, write_durable_file,
 };
-use leasehold_protocol::{ChainId, Height, Parameters, Principal};
+use leasehold_protocol::{ChainId, Height, Parameters, Permission, Principal};
 pub use principal_log::{PrincipalEdit, PrincipalLog, remove_rights};
 pub use principals::diff_principals;
 
@@ -104,7 +104,8 @@ pub fn list_restored_principals(
 ) -> Result<(Vec<Principal>, Vec<PrincipalEdit>)> {
     let genesis = open_deployment(hosts, directory)?;
     principals::update_principals(hosts, directory, &genesis.principals)?;
-    let mut current = principals::open_keys(hosts, directory)?;
+    let listed = principals::open_keys(hosts, directory)?;
+    let mut current = listed.clone();
     let log = PrincipalLog::load(directory)?;
     log.apply_edits(&mut current);
     for name in trusted_names {
@@ -132,8 +133,18 @@ pub fn list_restored_principals(
             remove_rights(principal, &unconfirmed);
         }
     }
+    // The ledger would have refused such a withdrawal, had it been running.
+    if !restored.iter().any(can_administer) {
+        let trusted =
+            listed.iter().filter(|it| can_administer(it) && trusted_names.contains(&it.name));
+        trusted.for_each(|rights| principal_log::add_rights(&mut restored, rights));
+    }
     let omitted_grants = diff_principals(&restored, &current);
     Ok((restored, omitted_grants))
+}
+
+fn can_administer(principal: &Principal) -> bool {
+    !principal.keys.is_empty() && principal.permissions.contains(&Permission::Administer)
 }
 
 /// Returns that of the deployment's latest chain. A restored chain needs a greater one.

@@ -134,7 +134,7 @@ impl PrincipalLog {
     }
 }
 
-fn add_rights(principals: &mut Vec<Principal>, rights: &Principal) {
+pub(crate) fn add_rights(principals: &mut Vec<Principal>, rights: &Principal) {
     match principals.iter_mut().find(|principal| principal.name == rights.name) {
         Some(principal) => {
             remove_rights(principal, rights);

@@ -326,6 +326,25 @@ fn restores_nothing_that_was_withdrawn_after_the_backup() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn restores_a_trusted_administrator_whose_only_key_was_withdrawn_during_the_outage() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    deployment.start_voters()?;
+    deployment.run_command(&format!("backup saved {ADMIN}"));
+    deployment.kill_nodes();
+    let key = deployment.run_command("key show deployment/profiles/admin/signing.key");
+    let withdrawal = format!("principal withdraw admin --key {} {ADMIN}", key.trim());
+    run_leasehold(&path, &withdrawal).unwrap_err();
+
+    assert_failure(&path, "restore saved", "no administrator has a key");
+    assert_failure(&path, "restore saved --trust shop", "no administrator has a key");
+    deployment.run_command("restore saved --trust admin");
+    deployment.start_voters()?;
+    deployment.run_command(&format!("principal grant shop write:x/ {ADMIN}"));
+    Ok(())
+}
+
 /// A copied profile, like an SDK or a release without the principal log, leaves no record.
 #[test]
 fn restores_nothing_that_the_backup_has_withdrawn() -> Result<()> {
