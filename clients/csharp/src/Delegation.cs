@@ -45,7 +45,7 @@ public sealed class Delegation : IDisposable
     public Task<Applied> CallAsync(ReadOnlySpan<byte> input, CancellationToken cancellation = default) =>
         ApplyAsync(Transaction.Call(input), cancellation);
 
-    /// <summary>Locks more keys in one ledger transaction, and completes once the executor has them.</summary>
+    /// <summary>Locks more keys in one ledger transaction, and completes once a checkpoint has them.</summary>
     /// <remarks>Equal requests that change a balance run once, so a second join with the same fee needs a new <c>requestId</c>.</remarks>
     public Task AddKeysAsync(
         IEnumerable<string> keys, Transaction? transaction = null, IEnumerable<Payment>? fees = null, IEnumerable<Payment>? refunds = null,

@@ -63,7 +63,7 @@ export class Delegation {
     return this.apply(Transaction.call(input));
   }
 
-  /** Locks more keys in one ledger transaction, and resolves once the executor has them. */
+  /** Locks more keys in one ledger transaction, and resolves once a checkpoint has them. */
   async addKeys(keys: readonly string[], options: AddKeysOptions = {}): Promise<void> {
     await this.#call("add_keys", {
       ...checkOptions(options),

@@ -233,26 +233,31 @@ impl Delegation {
         }
     }
 
-    /// Returns the state with which a successor starts: the last checkpoint, and the additions since
-    /// that its executor accepts. `max_bytes` is the limit on a delegation's size.
+    /// Returns the last checkpoint. It omits the additions since, which may still be refunded.
+    /// `max_bytes` is the limit on a delegation's size.
     pub fn to_committed_state(&self, max_bytes: usize) -> CommittedState {
-        let Lineage { table, additions, deposits, .. } = &*self.lineage;
-        let mut allows_replay = deposits.is_empty();
-        let (keys, records) = if additions.is_empty() {
-            (table.clone(), self.contents.to_record_set())
-        } else {
+        CommittedState {
+            sequence: self.sequence,
+            keys: self.lineage.table.clone(),
+            records: self.contents.to_record_set(),
+            addition_count: self.lineage.count_additions(),
+            allows_replay: self.lineage.deposits.is_empty() && self.accepts_additions(max_bytes),
+            is_redacted: false,
+        }
+    }
+
+    /// Returns whether a successor accepts all pending additions, which must have no deposits.
+    fn accepts_additions(&self, max_bytes: usize) -> bool {
+        let additions = &self.lineage.additions;
+        additions.is_empty() || {
             let mut machine = DelegationMachine::new(&self.to_grant(Vec::new(), Vec::new()));
             let buffer = &mut Vec::new();
-            for (addition, number) in additions.iter().zip(table.get_addition_count() + 1..) {
-                let deposits = deposits.iter().filter(|it| it.addition == number);
-                let deposits = deposits.map(|it| (it.target.clone(), it.amount)).collect();
-                let grant = AdditionGrant { addition: addition.clone(), deposits };
+            additions.iter().all(|addition| {
+                let grant = AdditionGrant { addition: addition.clone(), deposits: Vec::new() };
                 let entry = machine.apply_addition(&grant, max_bytes, buffer);
-                allows_replay &= entry.is_some_and(|entry| !entry.writes.is_empty());
-            }
-            (machine.get_keys().clone(), Arc::new(machine.get_records().clone()))
-        };
-        CommittedState { sequence: self.sequence, keys, records, allows_replay, is_redacted: false }
+                entry.is_some_and(|entry| !entry.writes.is_empty())
+            })
+        }
     }
 
     pub fn count_grant_bytes(&self) -> u32 {

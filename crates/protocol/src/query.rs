@@ -154,9 +154,10 @@ pub struct RecordMetadata {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommittedState {
     pub sequence: Sequence,
-    /// Includes the additions since the checkpoint, as a successor applies or declines them.
     pub keys: KeyTable,
     pub records: Arc<RecordSet>,
+    /// Includes the additions that the checkpoint does not cover, which a successor applies first.
+    pub addition_count: u32,
     /// Each of those additions is accepted and pays no held record, so a replay may follow them
     /// although its transactions preceded them.
     pub allows_replay: bool,

@@ -10,6 +10,7 @@ import {
   Transaction,
   waitUntil,
 } from "../support/client-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
 
 function encodeInteger(value) {
   const bytes = new Uint8Array(8);
@@ -38,7 +39,7 @@ await runCase([], async ({ cluster, client }) => {
       const game = await client.delegate(name, options);
       const guarded = new Transaction().expectUnchanged(await game.read(), [pool]);
       const payout = await game.apply(createPayout(guarded, pool, prize));
-      await game.addKeys([`${name}/player`], {
+      await startJoin(game, `${name}/player`, {
         fees: [{ source: wallet, target: pool, amount: 10 }],
       });
       return { name, keys, game, payout, events: recordEvents(game) };

@@ -8,6 +8,7 @@ import {
   Transaction,
   waitUntil,
 } from "../support/client-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
 
 await runCase([], async ({ cluster, client }) => {
   const keys = ["pool", "prize", "wallet/cy"];
@@ -20,7 +21,7 @@ await runCase([], async ({ cluster, client }) => {
   });
   const events = recordEvents(game);
   await game.apply(new Transaction().put("pool", new Uint8Array(8)));
-  await game.addKeys(["player/cy"], {
+  await startJoin(game, "player/cy", {
     fees: [{ source: "wallet/cy", target: "pool", amount: 10 }],
   });
   const state = await game.read();

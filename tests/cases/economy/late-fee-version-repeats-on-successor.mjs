@@ -2,6 +2,7 @@
 // again, to another balance and with the same version, so a guard from the lost state holds.
 // With --control, the fee is paid by a transaction on the executor instead.
 import { Transaction, isControl, runCase, waitUntil } from "../support/dev-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
 
 await runCase(
   "a version of the lost state does not match on the successor",
@@ -21,7 +22,7 @@ await runCase(
     await game.apply(new Transaction().transfer("wallet/ann", "pool", 300));
     if (isControl) await game.apply(new Transaction().transfer("wallet/ann", "pool", 10));
     else
-      await game.addKeys(["player/cy"], {
+      await startJoin(game, "player/cy", {
         fees: [{ source: "wallet/cy", target: "pool", amount: 10 }],
       });
     const lost = await game.read();

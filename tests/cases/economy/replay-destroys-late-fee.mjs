@@ -2,6 +2,7 @@
 // it. A replayed delete or put then destroys the fee, also if a version guard protects it.
 // With --control, the executor is not killed.
 import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
 
 await runCase("the replay keeps the late fee", [], async ({ cluster, client }) => {
   await client.write(new Transaction().add("wallet/cy", 100).add("pool", 50));
@@ -18,7 +19,7 @@ await runCase("the replay keeps the late fee", [], async ({ cluster, client }) =
     payout.transfer("pool", "wallet/ann", state.getInteger("pool")).delete("pool"),
   );
   // Cy joins only after that transaction has been acknowledged.
-  await game.addKeys(["player/cy"], {
+  await startJoin(game, "player/cy", {
     fees: [{ source: "wallet/cy", target: "pool", amount: 10 }],
   });
   console.log(`before the fault, the executor has pool=${(await game.read()).getInteger("pool")}`);

@@ -1,7 +1,7 @@
 // KEY-4: after a revert, an added record passes to the successor with its fees.
 // A match creates units up to its limit of records while a player joins, and deletes them after the checkpoint's
-// snapshot. The executor takes the join, and `addKeys` succeeds. After the executor's death, the successor decides the
-// join again from the full checkpoint, and declines it. The matches differ in the time of the deletion.
+// snapshot. The executor takes the join, which a successor of the full checkpoint would decline. So `addKeys` must not
+// succeed before a later checkpoint. The matches differ in the time of the deletion.
 // With --control, each match creates one unit less, so that its checkpoint has room for the join.
 import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/dev-cluster.mjs";
 
@@ -38,8 +38,8 @@ async function joinFullMatch(client, name, deletionDelayMs) {
   const isJoined = await join.then(() => true).catch(() => false);
   await sleep(1000);
   const { committedSequence } = await client.getDelegation(name);
-  const isAffected = isJoined && committedSequence === FULL_SEQUENCE;
-  return isAffected ? { name, game, seat, wallet } : undefined;
+  if (committedSequence < FULL_SEQUENCE) throw new Error(`${name} never committed its units`);
+  return isJoined ? { name, game, seat, wallet } : undefined;
 }
 
 await runCase(
@@ -47,13 +47,13 @@ await runCase(
   ["--executors", "2"],
   async ({ cluster, client }) => {
     const matches = [];
-    for (let round = 0; round < 8 && matches.length === 0; round++) {
+    for (let round = 0; round < 8; round++) {
       const results = Array.from({ length: MATCH_COUNT }, (_, index) =>
         joinFullMatch(client, `match/${round}/${index}`, 150 + 15 * index),
       );
       matches.push(...(await Promise.all(results)).filter(Boolean));
     }
-    if (matches.length === 0) throw new Error("no deletion fell between the snapshot and the join");
+    if (matches.length === 0) throw new Error("no join succeeded");
     cluster.signalNode(EXECUTOR, "SIGKILL");
     const violations = [];
     for (const { name, game, seat, wallet } of matches) {

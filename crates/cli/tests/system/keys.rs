@@ -1,9 +1,11 @@
 //! Keys that enter and leave a live delegation.
 
 use anyhow::Result;
-use leasehold_client::{Delegation, Event, EventStream, Rule, State, TokenOptions, Transaction};
-use leasehold_protocol::KeySet;
+use leasehold_client::{
+    Delegation, Event, EventStream, ReadOptions, Rule, State, TokenOptions, Transaction,
+};
 use leasehold_protocol::limits::MAX_RECORD_BYTES;
+use leasehold_protocol::{AdditionStatus, Answer, KeySet, Query};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -22,7 +24,7 @@ fn adds_and_releases_keys_and_owns_a_prefix_on_the_command_line() {
 
         let added =
             cli.run_json(&format!("add-keys {number} item purse --transfer wallet purse 30"));
-        assert_eq!(added["keys"], json!(["player", "m/old", "item", "purse"]));
+        assert_eq!(added["keys"], json!(["player", "item", "m/old", "purse"]));
         assert_eq!(added["prefixes"], json!(["m/"]));
         cli.assert_fails(
             &format!("add-keys {number} purse --transfer wallet purse 30"),
@@ -42,6 +44,38 @@ fn adds_and_releases_keys_and_owns_a_prefix_on_the_command_line() {
         cli.run_json(&format!("undelegate {number}"));
         cli.assert_fails(&format!("add-keys {number} late"), "stale_delegation", "finished");
         cli.run_json("put m/absent 1 --expect m/unit=archer");
+        Ok(())
+    });
+}
+
+#[test]
+fn add_keys_succeeds_only_when_a_checkpoint_has_the_addition() {
+    run_system(keep_defaults, async |system| {
+        let game = system.client.delegate("match").keys(["ann"]).await?;
+        game.add_keys(["cy"]).await?;
+        let query = Query::Addition { delegation: game.get_number(), addition: 1 };
+        let (_, answer) = system.client.query(query, ReadOptions::default()).await?;
+        assert_eq!(answer, Answer::Addition(AdditionStatus::Applied));
+        Ok(())
+    });
+}
+
+#[test]
+fn committed_join_has_a_definite_result_beside_a_finish() {
+    run_system(keep_defaults, async |system| {
+        let events = system.client.create_event_stream();
+        let game = system.client.delegate("match").keys(["ann"]).await?;
+        let token = game.issue_observer_token(TIMEOUT)?;
+        let _observer = system.client.join(&token).subscribe().events(&events, 0).await?;
+        let finish = async {
+            while !matches!(timeout(TIMEOUT, events.next_event()).await?, (_, Event::Update(_))) {}
+            anyhow::Ok(game.finish(Transaction::new()).await?)
+        };
+        let (joined, finished) = tokio::join!(game.add_keys(["cy"]).into_future(), finish);
+        finished?;
+        if joined.is_err() {
+            assert_eq!(get_error_code(joined), "already_added");
+        }
         Ok(())
     });
 }

@@ -245,8 +245,7 @@ impl Handle {
             self.outcomes.recovery = Recovery::RollbackToCheckpoint;
             return;
         };
-        let addition_count = base.keys.get_addition_count();
-        self.outcomes.replay_base = ReplayBase::Known { addition_count };
+        self.outcomes.replay_base = ReplayBase::Known { addition_count: base.addition_count };
         self.reopen_stopped_channel(context);
     }
 

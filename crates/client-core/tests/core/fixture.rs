@@ -102,6 +102,7 @@ impl Fixture {
                 sequence: Sequence(0),
                 keys: Default::default(),
                 records: Default::default(),
+                addition_count: 0,
                 allows_replay: true,
                 is_redacted: false,
             },

@@ -3,7 +3,7 @@
 use leasehold_client_core::Event;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{CloseReason, ExecutorRequest, ExecutorResponse, Watermark};
-use leasehold_protocol::{Continuation, Error, KeyTable, Origin, Sequence, SlotState};
+use leasehold_protocol::{Continuation, Error, Origin, Sequence, SlotState};
 
 use crate::fixture::Fixture;
 use crate::steps::*;
@@ -27,7 +27,7 @@ fn replays_only_after_the_additions_that_the_kept_state_allows() {
     for case @ ((kept_count, allows_replay), successor_count, expected) in cases {
         let (mut fixture, _) = open_handles(1, 2, true);
         acknowledge_run(&mut fixture, 0, 2, 2);
-        fixture.checkpoint.keys = KeyTable::default().with_addition_count(kept_count);
+        fixture.checkpoint.addition_count = kept_count;
         (fixture.checkpoint.allows_replay, fixture.addition_count) =
             (allows_replay, successor_count);
         revert_and_resume(&mut fixture);

@@ -11,14 +11,16 @@ use leasehold_protocol::{
     Effect, End, KeyList, Query,
 };
 
-use crate::{Committed, Delegation, Error, ReadOptions, Result, State, Transaction};
+use crate::{
+    Committed, ConnectionState, Delegation, Error, ReadOptions, Result, State, Transaction,
+};
 
 /// The executor reads an addition from the ledger as soon as it has the block.
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(5);
-const MAX_POLL_DELAY: Duration = Duration::from_millis(200);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
 
-const PENDING_CAUSE: &str = "no executor has taken them yet; they join if the delegation continues, \
-    and the fees are refunded if it ends first";
+const PENDING_CAUSE: &str = "no checkpoint has them yet; they can join if the delegation continues, \
+    and the fees are refunded otherwise";
 
 /// What runs on the ledger together with a lock.
 #[derive(Clone, Default)]
@@ -87,7 +89,7 @@ pub struct AdditionBuilder {
 
 impl Delegation {
     /// Locks more keys, absent ones too, in one ledger transaction. Completes with the applied
-    /// state once the executor has them. They belong to every successor.
+    /// state once a checkpoint has committed them. They belong to every successor.
     ///
     /// If the executor never takes them, the ledger unlocks them and runs the request's refunds,
     /// and the call fails with `join_refunded`. Repeating a request that pays never pays again.
@@ -158,8 +160,8 @@ impl AdditionBuilder {
     }
 }
 
-/// Only the ledger knows that an addition has failed, since a successor can still apply one that its
-/// predecessor missed or declined.
+/// Only the ledger knows an addition's result. Until a checkpoint covers it, a successor can decide
+/// it differently, and the name's outcome returns it.
 async fn wait_for_addition(
     handle: &Delegation,
     (delegation, addition): (DelegationNumber, u32),
@@ -173,33 +175,47 @@ async fn wait_for_addition(
         let cause = protocol::Error::Unavailable(format!("the added keys are not usable: {cause}"));
         Error::Incomplete { delegation, cause }
     };
+    // The last state that had the keys. They are this addition's unless the ledger returns it.
+    let mut joined_state = None;
+    let mut is_committed = false;
     loop {
-        let state = handle.read().await;
-        let is_missing =
-            state.as_ref().is_ok_and(|it| it.key_table.get_addition_count() < addition);
-        if !is_missing {
-            // The keys may be those of another join, but only after the ledger has returned this one.
+        let is_connected = handle.get_connection_state() == ConnectionState::Connected;
+        let (mut has_addition, mut read_error) = (true, None);
+        if joined_state.is_none() || is_committed || !is_connected {
+            match handle.read().await {
+                Ok(state) if state.key_table.get_addition_count() < addition => {
+                    has_addition = false
+                }
+                Ok(state) if keys.iter().any(|key| state.key_table.find_key(key).is_some()) => {
+                    joined_state = Some(state);
+                }
+                Ok(_) => {}
+                Err(error) => read_error = Some(error).filter(|error| !is_final_end(error)),
+            }
+        }
+        if is_committed {
+            return joined_state.ok_or_else(|| match read_error {
+                Some(error) => {
+                    describe_unusable(&format!("they joined and paid, but then {error}"))
+                }
+                None => {
+                    let key = keys.get_key(0).to_owned();
+                    protocol::Error::AlreadyAdded { delegation, key }.into()
+                }
+            });
+        }
+        if has_addition {
             let query = Query::Addition { delegation, addition };
-            match (client.query(query, ReadOptions::default()).await, state) {
-                (Ok((_, Answer::Addition(AdditionStatus::Returned(cause)))), _) => {
+            match client.query(query, ReadOptions::default()).await {
+                Ok((_, Answer::Addition(AdditionStatus::Returned(cause)))) => {
                     return Err(protocol::Error::JoinRefunded { delegation, cause }.into());
                 }
-                (Ok((_, Answer::Addition(_))), Ok(state))
-                    if keys.iter().any(|key| state.key_table.find_key(key).is_some()) =>
-                {
-                    return Ok(state);
-                }
-                (Ok((_, Answer::Addition(AdditionStatus::Applied))), state) => {
-                    let cause =
-                        state.map_or_else(|it| it.to_string(), |_| "they were released".into());
-                    return Err(describe_unusable(&format!(
-                        "they joined and paid, but then {cause}"
-                    )));
+                Ok((_, Answer::Addition(AdditionStatus::Applied))) => {
+                    is_committed = true;
+                    continue;
                 }
                 // The handle continues only after its caller has dealt with this error.
-                (_, Err(error)) if !is_final_end(&error) => {
-                    return Err(describe_unusable(PENDING_CAUSE));
-                }
+                _ if read_error.is_some() => return Err(describe_unusable(PENDING_CAUSE)),
                 _ => delay = MAX_POLL_DELAY,
             }
         }

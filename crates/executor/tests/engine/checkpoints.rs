@@ -373,3 +373,14 @@ fn spends_credit_on_the_bytes_that_the_ledger_copies_for_a_small_patch() {
     }
     assert_eq!(previous_count, MATCH_COUNT);
 }
+
+#[test]
+fn commits_an_addition_without_a_transaction() {
+    let mut fixture = Fixture::new();
+    let delegate = Delegate { checkpoint_interval_ms: 60_000, ..create_delegate("m", 1) };
+    let delegation = fixture.delegate_with(delegate).number;
+    crate::replays::add_key(&mut fixture, delegation);
+    fixture.run_blocks(1);
+    let answer = fixture.state.answer_query(&Query::Addition { delegation, addition: 1 });
+    assert_eq!(answer, Ok(Answer::Addition(AdditionStatus::Applied)));
+}

@@ -6,7 +6,7 @@ use leasehold_protocol::*;
 use crate::client::*;
 use crate::fixture::*;
 
-fn add_key(fixture: &mut Fixture, delegation: DelegationNumber) {
+pub fn add_key(fixture: &mut Fixture, delegation: DelegationNumber) {
     let keys = KeyList::new(["late"]).unwrap();
     let (unlocked_keys, operations, refunds, request_id) = Default::default();
     let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };

@@ -54,7 +54,6 @@ fn late_fee_is_held_until_a_checkpoint_includes_it_and_survives_a_revert() {
     assert_eq!(read_balances(&ledger), [(90, 0), (77, 0), (10, 20), (3, 0)]);
     let delegation = game.assignment.number;
     assert_eq!(get_hold_reason(&ledger, "pool"), Some(CreditHold::Joining { delegation }));
-    game.load_additions(&ledger);
 
     revert_delegations(&mut ledger, game.assignment.lease);
     let committed = ledger.find_checkpoint(delegation).unwrap();
@@ -72,11 +71,10 @@ fn late_fee_is_held_until_a_checkpoint_includes_it_and_survives_a_revert() {
 }
 
 #[test]
-fn kept_state_retains_a_late_fee_after_a_successor_or_the_outcome_settles_it() {
+fn kept_state_omits_a_pending_late_fee_also_after_a_successor_or_the_outcome_settles_it() {
     for is_resumed in [true, false] {
-        let (mut ledger, mut game) = start_match();
+        let (mut ledger, game) = start_match();
         submit_join(&mut ledger, &create_join(&game, "pool")).unwrap();
-        game.load_additions(&ledger);
         let delegation = game.assignment.number;
         revert_delegations(&mut ledger, game.assignment.lease);
         if is_resumed {
@@ -85,7 +83,8 @@ fn kept_state_retains_a_late_fee_after_a_successor_or_the_outcome_settles_it() {
             successor.load_additions(&ledger);
             successor.commit(&mut ledger, None);
             let committed = ledger.find_checkpoint(assignment.number).unwrap();
-            assert_eq!(*committed.records, *game.machine.get_records());
+            assert_eq!(*committed.records, *successor.machine.get_records());
+            assert_ne!(*committed.records, *game.machine.get_records());
         } else {
             ledger.submit_batch(OWNER, Body::Close(vec![delegation])).unwrap();
         }

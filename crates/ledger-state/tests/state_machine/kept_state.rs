@@ -1,4 +1,4 @@
-//! The answer to `Query::Checkpoint` is the state with which a successor starts.
+//! The answer to `Query::Checkpoint` is exactly the last committed checkpoint.
 
 use leasehold_ledger_state::Viewer;
 
@@ -7,7 +7,7 @@ use crate::fixture::*;
 use crate::keys::{Match, create_addition};
 
 #[test]
-fn kept_state_has_the_pending_additions_that_a_successor_accepts() {
+fn kept_state_omits_pending_additions_and_says_whether_a_replay_may_follow_them() {
     // `text` is too short for a balance, and `unit/pool` is absent.
     for target in [None, Some("pool"), Some("text"), Some("unit/pool")] {
         let mut ledger = create_ledger();
@@ -15,6 +15,7 @@ fn kept_state_has_the_pending_additions_that_a_successor_accepts() {
         let prefixes = KeyList::new(["unit/"]).unwrap();
         let request = Delegate { prefixes, ..create_delegate("match", &["pool", "text"]) };
         let assignment = ledger.submit_delegate(request).unwrap();
+        let machine = Match::load(&ledger, assignment).machine;
         let mut join = create_addition(assignment.number, &["seat"]);
         if let Some(target) = target {
             join.unlocked_keys = KeyList::new(["bank", target]).unwrap();
@@ -23,12 +24,8 @@ fn kept_state_has_the_pending_additions_that_a_successor_accepts() {
         ledger.submit(OWNER, Body::AddKeys(join)).unwrap();
         revert_delegations(&mut ledger, assignment.lease);
         let kept = ledger.find_checkpoint(assignment.number).unwrap();
-
-        let successor = ledger.resume_delegation(assignment.number).unwrap();
-        let mut game = Match::load(&ledger, successor);
-        game.load_additions(&ledger);
-        let expected = (game.machine.get_keys(), game.machine.get_records(), target.is_none());
-        assert_eq!((&kept.keys, &*kept.records, kept.allows_replay), expected, "{target:?}");
+        assert_eq!((&kept.keys, &*kept.records), (machine.get_keys(), machine.get_records()));
+        assert_eq!((kept.addition_count, kept.allows_replay), (1, target.is_none()), "{target:?}");
     }
 }
 

@@ -153,8 +153,10 @@ pub fn delegate_prefix(ledger: &mut Ledger, name: &str, prefix: &str) -> Result<
 }
 
 pub fn list_keys(ledger: &Ledger, number: DelegationNumber) -> Vec<String> {
-    let keys = ledger.find_checkpoint(number).unwrap().keys;
-    keys.get_keys().iter().map(str::to_owned).collect()
+    let query = Query::Delegations { numbers: vec![number], with_keys: true };
+    let Answer::Delegations(mut infos) = ledger.answer_query(query) else { panic!() };
+    let keys = infos.remove(0).unwrap().keys.unwrap();
+    keys.iter().map(str::to_owned).collect()
 }
 
 #[track_caller]

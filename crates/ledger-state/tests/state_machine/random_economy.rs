@@ -143,7 +143,7 @@ impl Economy {
                 check_version(key, Some(version), value);
             }
             // A read of several keys would infer a lock from that of the preceding key.
-            for key in ledger.find_checkpoint(number).unwrap().keys.get_keys().iter() {
+            for key in &crate::keys::list_keys(ledger, number) {
                 assert_eq!(ledger.read_record(key).1, Some(number), "the lock of {key}");
             }
         }

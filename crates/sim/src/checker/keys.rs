@@ -59,6 +59,13 @@ fn read_key_table(state: &State, number: DelegationNumber) -> KeyTable {
     committed.keys
 }
 
+/// Unlike those of its checkpoint, these include the keys of its pending additions.
+pub(super) fn list_held_keys(state: &State, number: DelegationNumber) -> KeyList {
+    let answer = state.answer_query(&Query::Delegations { numbers: vec![number], with_keys: true });
+    let Ok(Answer::Delegations(mut found)) = answer else { unreachable!("{answer:?}") };
+    found.pop().flatten().and_then(|info| info.keys).expect("a delegation is retained")
+}
+
 impl KeyHistory {
     pub(super) fn check_block(
         &mut self,
@@ -141,11 +148,12 @@ impl KeyHistory {
     ) -> Vec<Deposit> {
         // It may have been resumable before this block, and then had no locks.
         let number = find_latest(previous_state, origin).assignment.number;
-        let table = read_key_table(previous_state, number);
+        let held_keys = list_held_keys(previous_state, number);
         let is_held = |key: &str| {
             let mut added = self.pending_additions.range((origin, 0)..(origin, u32::MAX));
             added.any(|(_, keys)| keys.iter().any(|it| it == key))
-                || table.find_key(key).is_some() && !unlocked.contains(&(number, key.to_owned()))
+                || held_keys.iter().any(|it| it == key)
+                    && !unlocked.contains(&(number, key.to_owned()))
         };
         let keys: Vec<_> = request.keys.iter().chain(request.unlocked_keys.iter()).collect();
         let to_deposit = |operation| {

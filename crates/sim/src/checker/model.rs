@@ -11,7 +11,7 @@ use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::{Answer, Body, Effect, KeyList, Query, Records, WatchFilter};
 
 use super::fees::Fees;
-use super::keys::{Deposit, KeyHistory};
+use super::keys::{Deposit, KeyHistory, list_held_keys};
 use super::scratch::ScratchHistory;
 use crate::cluster::CLIENTS;
 use crate::context::Counters;
@@ -102,9 +102,8 @@ fn check_held_credits(
                 return false;
             };
             delegations.iter().any(|info| {
-                let answer = state.answer_query(&Query::Checkpoint(info.assignment.number));
-                matches!(answer, Ok(Answer::Checkpoint(Some(committed)))
-                    if committed.keys.find_key(&get_balance_key(account)).is_some())
+                let held_keys = list_held_keys(state, info.assignment.number);
+                held_keys.iter().any(|key| key == get_balance_key(account))
             })
         };
         assert!(

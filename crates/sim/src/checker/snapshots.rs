@@ -114,15 +114,6 @@ impl Checker {
         };
         let mut expected: Records =
             collect_records(checkpoint.keys.get_keys(), checkpoint.records.iter()).collect();
-        // The ledger's answer includes the additions that no checkpoint covers.
-        for number in (addition_count + 1..=checkpoint.keys.get_addition_count()).rev() {
-            let addition = self.model.keys.get_addition(origin, number);
-            let is_accepted = expected.contains_key(addition.keys.get_key(0));
-            for deposit in addition.deposits.iter().filter(|_| is_accepted) {
-                add_integer(&mut expected, &deposit.target, -(deposit.amount as i64));
-            }
-            expected.retain(|key, _| addition.keys.iter().all(|it| it != key));
-        }
         let mut actual: Records = collect_records(&state.keys, state.values.iter()).collect();
         let additions = (addition_count + 1..=state.key_table.get_addition_count())
             .map(|number| self.model.keys.get_addition(origin, number));

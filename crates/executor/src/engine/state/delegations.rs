@@ -237,8 +237,8 @@ impl Delegations {
         }
     }
 
-    /// Applies the delegation's next addition. The ledger has its records, so it needs a checkpoint
-    /// only to unlock them if it is declined, or to commit its deposits.
+    /// Applies or declines the delegation's next addition. Its caller waits for the checkpoint that
+    /// covers it, because a successor of an earlier one could decide otherwise.
     pub fn apply_addition<'a>(
         &mut self,
         index: DelegationIndex,
@@ -256,9 +256,7 @@ impl Delegations {
                 .record_addition(added.records.get_value_bytes() + count_key_charge(&added.keys));
         }
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());
-        if entry.writes.is_empty() || !addition.deposits.is_empty() {
-            self.schedule.request_unlock(index, now);
-        }
+        self.schedule.request_unlock(index, now);
         Some(entry)
     }
 

@@ -1,0 +1,7 @@
+# Bug 175: a committed join got `outcome_unknown` beside a finish
+
+- **Found by** the independent check of a history.
+- **Symptom.** A repeated `add_keys` reached the ledger just before the match finished. It got `outcome_unknown`, although the ledger had told the SDK that the join was applied.
+- **Cause.** The call needs a state with its keys, and had no other answer when the match had ended or had released them.
+- **Fix.** It returns the last state that had the keys. Without one it fails with `already_added`, which says that the request joined and paid once.
+- **Test.** `committed_join_has_a_definite_result_beside_a_finish`.
