@@ -72,6 +72,13 @@ impl Slot {
         self.epochs.last().is_some_and(|epoch| epoch.holder_id == holder_id)
     }
 
+    /// Returns what identifies the holder to the open that fences it, without revealing its ID.
+    /// Returns `None` if the slot has had no holder in this delegation.
+    pub fn get_holder_tag(&self) -> Option<u32> {
+        let holder_id = self.epochs.last()?.holder_id;
+        (holder_id != 0).then(|| (holder_id as u32).max(1))
+    }
+
     /// Whether `claim` needs no new epoch.
     pub fn is_continued_by(&self, claim: &SlotClaim) -> bool {
         self.is_held_by(claim.holder_id) || (self.is_released && claim.rank.is_none())

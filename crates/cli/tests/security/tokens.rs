@@ -3,8 +3,8 @@ use bytes::Bytes;
 use leasehold_net::{FrameReader, Stream, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{
-    CloseReason, ExecutorRequest, ExecutorResponse, Hello, Open, SlotClaim, decode_messages,
-    encode_value,
+    CloseReason, ExecutorRequest, ExecutorResponse, FenceCondition, Hello, Open, SlotClaim,
+    decode_messages, encode_value,
 };
 use leasehold_protocol::{
     Access, Assignment, ChainId, Height, Operation, Rule, Sequence, Token, TokenOptions,
@@ -22,22 +22,26 @@ struct Channel {
 }
 
 impl Channel {
+    /// Fences the holder whose ID precedes `holder_id`, if there is one.
     async fn open(
         fixture: &Fixture,
         assignment: Assignment,
         token: Bytes,
         slot: u8,
+        holder_id: u32,
     ) -> Result<Self> {
         let stream = fixture.connector.connect(&fixture.cluster.get_node(EXECUTOR).address).await?;
         let mut reader = FrameReader::new(stream, MAX_RESPONSE_FRAME_BYTES);
         let hello = Hello { chain_id: fixture.chain_id, nonce: [0; 16] };
         write_frame(reader.get_mut(), &hello.encode()).await?;
         reader.read_frame().await?;
-        let writer = Some(SlotClaim { slot, holder_id: rand::random(), attempt: 1, rank: None });
+        let writer = Some(SlotClaim { slot, holder_id: holder_id.into(), attempt: 1, rank: None });
         let open =
             Open { channel: 0, assignment, token, writer, is_subscribed: false, replays: false };
         let mut channel = Self { reader, sequence: Sequence(0) };
-        channel.sequence = channel.send_request(ExecutorRequest::Open(open.into())).await?;
+        let fence = FenceCondition { needs_vacancy: false, holder_tag: holder_id - 1 };
+        channel.sequence =
+            channel.send_request(ExecutorRequest::from_open(open.into(), fence)).await?;
         Ok(channel)
     }
 
@@ -110,11 +114,11 @@ async fn refuses_a_token_that_is_forged_expired_or_used_beyond_its_scope() -> Re
         (valid.sign(&game), assignment, 0, "token"),
     ];
     for (token, assignment, slot, cause) in cases {
-        let result = Channel::open(&fixture, assignment, token, slot).await;
+        let result = Channel::open(&fixture, assignment, token, slot, 1).await;
         assert_refused(result, "unauthorized", cause);
     }
 
-    let mut channel = Channel::open(&fixture, assignment, valid.sign(&game), 1).await?;
+    let mut channel = Channel::open(&fixture, assignment, valid.sign(&game), 1, 1).await?;
     let mut put = Vec::new();
     Operation::Put { record: 0, value: b"rich" }.encode(&mut put);
     let partly_allowed = [encode_increment(0), encode_increment(1)].concat();
@@ -126,7 +130,7 @@ async fn refuses_a_token_that_is_forged_expired_or_used_beyond_its_scope() -> Re
     assert_eq!(channel.apply_operations(1, &encode_increment(0)).await?, 1);
 
     let short_lived = Token { valid_until_height: fixture.get_height() + 10, ..valid };
-    let mut channel = Channel::open(&fixture, assignment, short_lived.sign(&game), 1).await?;
+    let mut channel = Channel::open(&fixture, assignment, short_lived.sign(&game), 1, 2).await?;
     assert_eq!(channel.sequence, 1);
     let closure = limit_duration(TIMEOUT, channel.receive_answer()).await;
     assert_refused(closure, "unauthorized", "height");

@@ -152,10 +152,8 @@ impl Handle {
             is_subscribed: self.options.is_subscribed,
             replays: self.options.replays,
         });
-        let request = match self.slot.requires_vacancy(environment.now) {
-            true => ExecutorRequest::OpenIfVacant(open),
-            false => ExecutorRequest::Open(open),
-        };
+        let request =
+            ExecutorRequest::from_open(open, self.slot.get_fence_condition(environment.now));
         executors.links[address.connection].send_request(&mut environment.network, &request);
     }
 

@@ -304,6 +304,11 @@ impl Handle {
                 }
                 return self.leave_channel(context, Channel::Finished);
             }
+            CloseReason::SlotHeld { holder_tag } => {
+                self.slot.previous_holder_tag = holder_tag;
+                self.slot.cancel_attempt();
+                return self.reopen_channel(context);
+            }
             CloseReason::Error(error) => error,
         };
         // A primary that is replaced discards its answers, although the standby may have the claim.

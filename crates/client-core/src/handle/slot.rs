@@ -1,6 +1,6 @@
 //! A handle's claim on its writer slot, across connections and successors.
 
-use leasehold_protocol::wire::{SlotClaim, SlotGrant};
+use leasehold_protocol::wire::{FenceCondition, SlotClaim, SlotGrant};
 use leasehold_protocol::{DelegationInfo, HolderRank, SlotIndex, Time};
 
 pub(super) struct SlotHolder {
@@ -13,6 +13,8 @@ pub(super) struct SlotHolder {
     epoch: Option<u32>,
     /// Until then, the first open fences no holder that is connected.
     vacancy_deadline: Time,
+    /// That of the holder whom the first open fences.
+    pub previous_holder_tag: u32,
 }
 
 /// How a grant relates to the handle's earlier channels on the same delegation.
@@ -33,7 +35,15 @@ pub(super) struct CommittedCount {
 
 impl SlotHolder {
     pub fn new(slot: Option<SlotIndex>, holder_id: u64, vacancy_deadline: Time) -> Self {
-        Self { slot, holder_id, attempt: 0, rank: None, epoch: None, vacancy_deadline }
+        Self {
+            slot,
+            holder_id,
+            attempt: 0,
+            rank: None,
+            epoch: None,
+            vacancy_deadline,
+            previous_holder_tag: 0,
+        }
     }
 
     pub fn is_writer(&self) -> bool {
@@ -44,8 +54,9 @@ impl SlotHolder {
         self.slot
     }
 
-    pub fn requires_vacancy(&self, now: Time) -> bool {
-        self.rank.is_none() && now < self.vacancy_deadline
+    pub fn get_fence_condition(&self, now: Time) -> FenceCondition {
+        let (needs_vacancy, holder_tag) = (now < self.vacancy_deadline, self.previous_holder_tag);
+        self.rank.map_or(FenceCondition { needs_vacancy, holder_tag }, |_| Default::default())
     }
 
     pub fn start_attempt(&mut self) -> Option<SlotClaim> {

@@ -121,8 +121,9 @@ fn refuses_a_conditional_open_while_another_holder_is_connected() {
     let assignment = fixture.delegate("m", 1);
     let mut holder = fixture.open_writer(assignment);
     let open = Box::new(Open { writer: Some(create_claim(2, 1)), ..create_open(assignment) });
+    let fence = FenceCondition { needs_vacancy: true, holder_tag: 1 };
     let (request, connection) =
-        ([ExecutorRequest::OpenIfVacant(open)], fixture.engine.open_connection(fixture.now));
+        ([ExecutorRequest::from_open(open, fence)], fixture.engine.open_connection(fixture.now));
     fixture.send_requests(connection, &request);
     let reason = fixture.expect_close(&Writer { connection, count: 0 });
     assert!(matches!(reason, CloseReason::Error(Error::Unavailable(_))));

@@ -57,6 +57,23 @@ pub fn find_close_reason(response: &Response) -> Option<CloseReason> {
     }
 }
 
+pub fn parse_opened(
+    connection: ConnectionId,
+    responses: &[Response],
+) -> Option<Result<(Writer, Opened), Error>> {
+    match responses {
+        [] => None,
+        [Response::Opened { opened, .. }] => {
+            let count = opened.writer.map_or(0, |grant| grant.count);
+            Some(Ok((Writer { connection, count }, (**opened).clone())))
+        }
+        [Response::Closed { reason, .. }] if let CloseReason::Error(error) = &**reason => {
+            Some(Err(error.clone()))
+        }
+        responses => panic!("expected one answer to the open, not {responses:?}"),
+    }
+}
+
 impl Fixture {
     pub fn send_requests(&mut self, connection: ConnectionId, requests: &[ExecutorRequest<'_>]) {
         let payload: Vec<u8> = requests.iter().flat_map(encode_value).collect();
@@ -84,25 +101,44 @@ impl Fixture {
         decode_messages(payload.leak()).map(Result::unwrap).collect()
     }
 
-    /// Sends `open` on a new connection.
+    /// Sends `open` on a new connection, and repeats it as a client does if the slot is held.
+    /// Returns the answers so far.
+    pub fn send_open(&mut self, open: Open, needs_vacancy: bool) -> (ConnectionId, Vec<Response>) {
+        let (connection, mut holder_tag) = (self.engine.open_connection(self.now), 0);
+        loop {
+            let fence = FenceCondition { needs_vacancy, holder_tag };
+            self.send_requests(
+                connection,
+                &[ExecutorRequest::from_open(open.clone().into(), fence)],
+            );
+            let responses = self.receive_responses(connection);
+            match responses.first().and_then(find_close_reason) {
+                Some(CloseReason::SlotHeld { holder_tag: tag }) if holder_tag == 0 => {
+                    holder_tag = tag
+                }
+                _ => return (connection, responses),
+            }
+        }
+    }
+
     pub fn open_channel(&mut self, open: Open) -> Result<(Writer, Opened), Error> {
-        let connection = self.engine.open_connection(self.now);
-        self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
-        self.await_opened(connection)
+        let (connection, responses) = self.send_open(open, false);
+        parse_opened(connection, &responses).expect("the open has no answer")
     }
 
     /// Sends `open` on a new connection, and checks that it waits for the commit of its fence.
     pub fn start_fencing_open(&mut self, open: Open) -> ConnectionId {
-        let connection = self.engine.open_connection(self.now);
-        self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
-        assert_eq!(self.receive_responses(connection), []);
+        let (connection, responses) = self.send_open(open, false);
+        assert_eq!(responses, []);
         connection
     }
 
     /// As `open_channel`, but adds blocks until the open is answered. The first one takes no time.
     pub fn open_with_fence(&mut self, open: Open) -> Result<(Writer, Opened), Error> {
-        let connection = self.engine.open_connection(self.now);
-        self.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+        let (connection, responses) = self.send_open(open, false);
+        if let Some(result) = parse_opened(connection, &responses) {
+            return result;
+        }
         for block_count in 0..6 {
             if let Some(result) = self.poll_opened(connection) {
                 return result;
@@ -122,17 +158,7 @@ impl Fixture {
     }
 
     fn poll_opened(&mut self, connection: ConnectionId) -> Option<Result<(Writer, Opened), Error>> {
-        match self.receive_responses(connection).as_slice() {
-            [] => None,
-            [Response::Opened { opened, .. }] => {
-                let count = opened.writer.map_or(0, |grant| grant.count);
-                Some(Ok((Writer { connection, count }, (**opened).clone())))
-            }
-            [Response::Closed { reason, .. }] if let CloseReason::Error(error) = &**reason => {
-                Some(Err(error.clone()))
-            }
-            responses => panic!("expected one answer to the open, not {responses:?}"),
-        }
+        parse_opened(connection, &self.receive_responses(connection))
     }
 
     pub fn open_writer(&mut self, assignment: Assignment) -> Writer {

@@ -60,10 +60,8 @@ fn keeps_the_slot_occupied_until_a_lost_fence_has_committed() {
     let connection = fixture.start_fencing_open(create_holder_open(assignment, 2, None));
     fixture.run_blocks(5);
     assert_eq!(fixture.receive_responses(connection), []);
-    let other = fixture.engine.open_connection(fixture.now);
-    let open = Box::new(create_holder_open(assignment, 3, None));
-    fixture.send_requests(other, &[ExecutorRequest::OpenIfVacant(open)]);
-    assert!(matches!(fixture.await_opened(other), Err(Error::Unavailable(_))));
+    let (other, responses) = fixture.send_open(create_holder_open(assignment, 3, None), true);
+    assert!(matches!(parse_opened(other, &responses), Some(Err(Error::Unavailable(_)))));
     fixture.holds_commits = false;
     fixture.run_blocks(6);
     assert_eq!(fixture.await_opened(connection).unwrap().1.writer.unwrap().epoch, 1);
@@ -90,7 +88,9 @@ fn completes_a_waiting_open_before_the_next_one_fences_it() {
 #[test]
 fn commits_a_pending_fence_after_a_failover() {
     let (mut cluster, assignment, _) = start_match(2);
-    cluster.executors[PRIMARY].start_fencing_open(create_holder_open(assignment, 2, None));
+    let fence = FenceCondition { needs_vacancy: false, holder_tag: 1 };
+    let open = create_holder_open(assignment, 2, None).into();
+    cluster.executors[PRIMARY].send_on_new_connection(ExecutorRequest::from_open(open, fence));
     cluster.exchange_messages();
     cluster.kill_executor(PRIMARY);
     cluster.run_blocks(4);
@@ -124,4 +124,19 @@ fn commits_a_fence_without_the_transactions_that_wait_for_credit() {
     let second_rank = HolderRank { epoch: 1, ..rank };
     let result = fixture.open_channel(create_holder_open(successor, 2, Some(second_rank)));
     assert_eq!(result.err(), Some(Error::Displaced));
+}
+
+#[test]
+fn delayed_open_fences_no_holder_that_opened_after_it_was_sent() {
+    // The network delays the first attempt, or the one that names holder 1.
+    for holder_tag in [0, 1] {
+        let (mut fixture, assignment, _) = start_first_holder();
+        let (mut writer, _) =
+            fixture.open_with_fence(create_holder_open(assignment, 3, None)).unwrap();
+        let fence = FenceCondition { needs_vacancy: false, holder_tag };
+        let open = create_holder_open(assignment, 2, None).into();
+        fixture.send_on_new_connection(ExecutorRequest::from_open(open, fence));
+        fixture.run_blocks(4);
+        fixture.apply(&mut writer, &encode_put(0, b"repetition")).unwrap();
+    }
 }

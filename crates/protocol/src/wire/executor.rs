@@ -77,9 +77,29 @@ pub enum ExecutorRequest<'a> {
     /// `addition_count` may precede. If one would, the executor closes the channel with `Requested`.
     /// It has no other answer.
     AnnounceReplay { channel: ChannelId, addition_count: u32, last_number: u64 },
+    /// Repeats an `Open` or an `OpenIfVacant` that got [`CloseReason::SlotHeld`].
+    OpenWithFence { open: Box<Open>, fence: FenceCondition },
+}
+
+/// Limits whom a new holder's open may fence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FenceCondition {
+    /// As in `OpenIfVacant`.
+    pub needs_vacancy: bool,
+    /// That of the last [`CloseReason::SlotHeld`], or 0. An open that the network has delayed
+    /// therefore fences no holder that opened after it was sent, such as its own repetition.
+    pub holder_tag: u32,
 }
 
 impl<'a> ExecutorRequest<'a> {
+    pub fn from_open(open: Box<Open>, fence: FenceCondition) -> Self {
+        match fence {
+            FenceCondition { needs_vacancy: false, holder_tag: 0 } => Self::Open(open),
+            FenceCondition { needs_vacancy: true, holder_tag: 0 } => Self::OpenIfVacant(open),
+            _ => Self::OpenWithFence { open, fence },
+        }
+    }
+
     /// Decodes the first request of `input`, and returns it with the remaining input.
     #[inline(always)]
     pub fn decode(input: &'a [u8]) -> Result<(Self, &'a [u8]), Error> {
@@ -281,5 +301,9 @@ pub enum CloseReason {
     HolderRefused {
         error: Error,
         last_sequence: Sequence,
+    },
+    /// The open would fence a holder that its [`FenceCondition`] does not name. It had no effect.
+    SlotHeld {
+        holder_tag: u32,
     },
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use leasehold_machine::SlotPosition;
 use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{
-    CloseReason, ExecutorRequest, ExecutorResponse, MAX_CHANNELS, Open, Opened, SlotClaim,
-    SlotGrant, append_value,
+    CloseReason, ExecutorRequest, ExecutorResponse, FenceCondition, MAX_CHANNELS, Open, Opened,
+    SlotClaim, SlotGrant, append_value,
 };
 use leasehold_protocol::{Error, Height, LeaseId, SlotIndex, Time, check_limit};
 
@@ -30,8 +30,7 @@ const OBSERVER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(in crate::engine) struct Opening<'a> {
     pub connection: ConnectionId,
     pub open: Box<Open>,
-    /// The open is refused while another holder has a channel on the slot.
-    pub needs_vacancy: bool,
+    pub fence: FenceCondition,
     pub now: Time,
     pub lease: Option<LeaseId>,
     pub height: Height,
@@ -52,14 +51,13 @@ impl Opening<'_> {
         let (mut work_bytes, index) = (OPEN_BYTES, self.find_delegation());
         let gate = index.as_ref().ok().and_then(|index| self.delegations[(*index)?].get_gate());
         let result = match index {
-            Ok(Some(index)) if !self.is_snapshot_due(index) => self.defer_open(),
-            Ok(Some(index)) => (self.authorize_open(index, &mut work_bytes))
-                .and_then(|authorization| self.bind_channel(index, authorization)),
-            Ok(None) => self.defer_open(),
+            Ok(Some(index)) if !self.is_snapshot_due(index) => self.defer_open().map(|()| None),
+            Ok(Some(index)) => self.admit_open(index, &mut work_bytes),
+            Ok(None) => self.defer_open().map(|()| None),
             Err(error) => Err(error),
         };
-        if let Err(error) = result {
-            let reason = Box::new(self.refuse_open(error, &mut work_bytes));
+        let refusal = result.unwrap_or_else(|error| Some(self.refuse_open(error, &mut work_bytes)));
+        if let Some(reason) = refusal.map(Box::new) {
             let closed = ExecutorResponse::Closed { channel, reason };
             self.channels.send_through_gate(
                 gate,
@@ -68,6 +66,36 @@ impl Opening<'_> {
             );
         }
         work_bytes
+    }
+
+    /// Returns a reason if the client must first confirm whom it fences.
+    fn admit_open(
+        &mut self,
+        index: DelegationIndex,
+        work_bytes: &mut usize,
+    ) -> Result<Option<CloseReason>, Error> {
+        let authorization = self.authorize_open(index, work_bytes)?;
+        if let Some(holder_tag) = self.find_fenced_holder(index)
+            && holder_tag != self.fence.holder_tag
+        {
+            return Ok(Some(CloseReason::SlotHeld { holder_tag }));
+        }
+        let (limiter, delegation) = (&mut self.channels.tokens.limiter, &self.delegations[index]);
+        // An open that waits for its fence has paid for the snapshot at its first try.
+        if self.open.writer.is_none_or(|claim| {
+            claim.rank.is_some() || !delegation.waiting_slots.contains_key(&claim.slot)
+        }) {
+            authorization.admit_read(limiter, delegation.count_snapshot_bytes(), self.now)?;
+        }
+        self.bind_channel(index, authorization).map(|()| None)
+    }
+
+    /// Returns the tag of the holder that a new holder's open would fence. Ranks order the others.
+    fn find_fenced_holder(&self, index: DelegationIndex) -> Option<u32> {
+        let claim = self.open.writer.filter(|claim| claim.rank.is_none())?;
+        let machine = &self.delegations[index].machine;
+        let slot = &machine.get_slots()[usize::from(machine.find_slot(claim.slot)?)];
+        slot.get_holder_tag().filter(|_| !slot.is_continued_by(&claim))
     }
 
     /// A holder whose token has ended needs a sequence at which the ledger decides its transactions.
@@ -123,9 +151,7 @@ impl Opening<'_> {
             let reason = "too many opens wait for the executor's feed".to_owned();
             return Err(Error::Overloaded { reason, retry_after_ms: 400 });
         }
-        let create_request =
-            if self.needs_vacancy { ExecutorRequest::OpenIfVacant } else { ExecutorRequest::Open };
-        append_value(deferred_opens, &create_request(self.open.clone()));
+        append_value(deferred_opens, &ExecutorRequest::from_open(self.open.clone(), self.fence));
         Ok(())
     }
 
@@ -161,13 +187,6 @@ impl Opening<'_> {
             Some(_) if authorization.is_owner() => {}
             Some(claim) => delegation.machine.check_epoch_reserve(&claim)?,
             None => self.admit_observer(index, &authorization)?,
-        }
-        let (tokens, delegation) = (&mut self.channels.tokens, &self.delegations[index]);
-        // An open that waits for its fence has paid for the snapshot at its first try.
-        if claim.is_none_or(|claim| {
-            claim.rank.is_some() || !delegation.waiting_slots.contains_key(&claim.slot)
-        }) {
-            authorization.admit_read(&mut tokens.limiter, snapshot_bytes, self.now)?;
         }
         Ok(authorization)
     }
@@ -255,7 +274,7 @@ impl Opening<'_> {
         }
         if !slot.is_some_and(|slot| slot.is_continued_by(claim)) {
             // Otherwise two holders that reopen when displaced could fence each other's opens for ever.
-            if !self.needs_vacancy && self.has_waiting_open(index, claim.slot) {
+            if !self.fence.needs_vacancy && self.has_waiting_open(index, claim.slot) {
                 return Ok(false);
             }
             // The open's own attempt stays unused, so that its retry continues this epoch.
@@ -301,7 +320,7 @@ impl Opening<'_> {
         });
         let is_occupied =
             is_awaited || previous.is_some_and(|(_, is_other_holder)| is_other_holder);
-        if self.needs_vacancy && is_occupied {
+        if self.fence.needs_vacancy && is_occupied {
             return Err(Error::Unavailable(format!("slot {} has another holder", claim.slot)));
         }
         let (entry, position, grant) = delegation.machine.claim_slot(claim)?;

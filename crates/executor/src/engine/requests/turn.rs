@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leasehold_machine::{Applied, Submission, Transition};
 use leasehold_protocol::wire::{
-    ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, Open, OpenStream,
+    ChannelId, CloseReason, ExecutorRequest, ExecutorResponse, FenceCondition, Open, OpenStream,
 };
 use leasehold_protocol::{Error, Height, KeyPreamble, LeaseId, LogEntry, Time, parse_call};
 
@@ -146,8 +146,16 @@ impl Turn<'_> {
     #[inline(never)]
     fn handle_control_request(&mut self, request: ExecutorRequest<'_>) -> usize {
         match request {
-            ExecutorRequest::Open(open) => return self.open_channel(open, false),
-            ExecutorRequest::OpenIfVacant(open) => return self.open_channel(open, true),
+            ExecutorRequest::Open(open) => {
+                return self.open_channel(open, FenceCondition::default());
+            }
+            ExecutorRequest::OpenIfVacant(open) => {
+                return self
+                    .open_channel(open, FenceCondition { needs_vacancy: true, holder_tag: 0 });
+            }
+            ExecutorRequest::OpenWithFence { open, fence } => {
+                return self.open_channel(open, fence);
+            }
             ExecutorRequest::Read { channel } => return self.send_snapshot(channel),
             ExecutorRequest::Checkpoint { channel } => self.request_checkpoint(channel),
             ExecutorRequest::Close { channel } => {
@@ -286,21 +294,11 @@ impl Turn<'_> {
         ChannelAddress { connection: self.connection, channel }
     }
 
-    fn open_channel(&mut self, open: Box<Open>, needs_vacancy: bool) -> usize {
+    fn open_channel(&mut self, open: Box<Open>, fence: FenceCondition) -> usize {
         let &mut Self { connection, now, lease, height, loader, .. } = self;
         let (channels, delegations) = (&mut *self.channels, &mut *self.delegations);
-        Opening {
-            connection,
-            open,
-            needs_vacancy,
-            now,
-            lease,
-            height,
-            loader,
-            channels,
-            delegations,
-        }
-        .open_channel()
+        Opening { connection, open, fence, now, lease, height, loader, channels, delegations }
+            .open_channel()
     }
 
     fn open_stream(&mut self, open: Box<OpenStream>) {
