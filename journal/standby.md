@@ -49,7 +49,7 @@ and it won whenever it was first. Its lease then expired. `standby/monitor.rs` h
 That took 4.6 s: a report through the ledger, 4 s without a writer, and a move. Now a client that gets no confirmation for 150 ms tells the standby, which relays
 it. The primary asks the group's writers for a ping, 8 connections first. If none has answered when a client repeats its report 400 ms later, the standby takes over.
 
-The standby cannot decide this, because reports need no token, and it does not know the other writers. The primary cannot decide it from silence alone, because an idle
+The standby cannot decide this, because it does not know the other writers. The primary cannot decide it from silence alone, because an idle
 writer pings only once a second, and input keeps arriving when only the output is lost. A writer that is cut off while another writer of its group is not still takes the old path.
 
 ## Slowing a stream, or detaching it

@@ -61,7 +61,9 @@ impl Standbys {
                 _ if !is_silent || !is_due => return None,
                 true if is_new => return None,
                 true => ExecutorRequest::AwaitPromotion { group },
-                false => ExecutorRequest::ReportSilence { group },
+                false => {
+                    ExecutorRequest::ReportSilence { group, report_key: standby.address.report_key }
+                }
             };
             Some((standby.connection?, request))
         };

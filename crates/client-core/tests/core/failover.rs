@@ -21,8 +21,14 @@ const PROMOTED: ExecutorResponse<'_> =
 fn open_protected_handles(handle_count: u32) -> Fixture {
     let (mut fixture, handles) = open_handles(handle_count.into(), 0, false);
     let (executor, address) = ("standby".to_owned(), "standby:1".to_owned());
-    let standby =
-        StandbyAddress { group: GROUP, term: GroupEpoch(1), lease: STANDBY, executor, address };
+    let standby = StandbyAddress {
+        group: GROUP,
+        term: GroupEpoch(1),
+        lease: STANDBY,
+        executor,
+        address,
+        report_key: 7,
+    };
     for channel in 0..handle_count {
         let standby = Some(Box::new(standby.clone()));
         fixture.send_from_executor(ExecutorResponse::Standby { channel, standby });
@@ -83,7 +89,8 @@ fn reports_a_primary_that_stays_silent_and_answers_a_request_for_a_ping() {
     for (duration_ms, expected_count) in [(500, 0), (150, 1), (400, 1)] {
         fixture.advance_time(Duration::from_millis(duration_ms));
         let is_report = |request: ExecutorRequest<'_>| {
-            (request == ExecutorRequest::ReportSilence { group: GROUP }).then_some(())
+            (request == ExecutorRequest::ReportSilence { group: GROUP, report_key: 7 })
+                .then_some(())
         };
         assert_eq!(fixture.take_executor_requests(is_report).len(), expected_count);
     }

@@ -102,8 +102,8 @@ impl Engine {
 
     /// Handles the requests of a turn that address this executor as a standby.
     pub(super) fn accept_streams(&mut self, now: Time) {
-        while let Some((group, is_repeated)) = self.channels.silence_reports.pop() {
-            self.standby.replicas.record_client_report(group, is_repeated, now);
+        while let Some((group, report_key)) = self.channels.silence_reports.pop() {
+            self.standby.replicas.record_client_report(group, report_key, now);
         }
         while let Some((connection, open)) = self.channels.stream_requests.pop() {
             match self.borrow_standby(now) {

@@ -38,6 +38,8 @@ pub struct Cluster {
     /// Each has its primary, and the time at which it is carried out.
     delayed_actions: Vec<(usize, StreamAction, Time)>,
     pub payload_count: usize,
+    /// What the scripted clients send in a `ReportSilence`.
+    pub report_key: u64,
     sent_bytes: usize,
     carried_bytes: usize,
     links: Vec<Link>,
@@ -67,6 +69,7 @@ impl Cluster {
             connect_delay: Duration::ZERO,
             delayed_actions: Vec::new(),
             payload_count: 0,
+            report_key: 0,
             sent_bytes: 0,
             carried_bytes: 0,
             links: Vec::new(),

@@ -64,7 +64,9 @@ impl Cluster {
         }
         let request = match elapsed.as_millis() {
             200 => ExecutorRequest::AwaitPromotion { group },
-            600 | 1000 | 1400 => ExecutorRequest::ReportSilence { group },
+            600 | 1000 | 1400 => {
+                ExecutorRequest::ReportSilence { group, report_key: self.report_key }
+            }
             _ => return,
         };
         for &executor in executors {
@@ -78,6 +80,8 @@ impl Cluster {
 fn start_unsaved_match(executor_count: usize) -> (Cluster, Assignment, Writer, [usize; 2]) {
     let (mut cluster, assignment, mut writer) = start_match(executor_count);
     cluster.apply_put(PRIMARY, &mut writer, b"acknowledged");
+    let open = Open { writer: None, ..create_open(assignment) };
+    cluster.report_key = cluster.open_channel(PRIMARY, open).unwrap().1.standby.unwrap().report_key;
     let standby = cluster.find_executor(cluster.get_group(assignment).standby.unwrap());
     (cluster, assignment, writer, [PRIMARY, standby])
 }
@@ -176,6 +180,19 @@ fn hands_a_group_to_its_standby_when_no_writer_reaches_the_primary() {
     assert_eq!(cluster.find_executor(group.primary), STANDBY);
     assert!(delay <= MAX_DECISION_DELAY + Duration::from_millis(300), "{delay:?}");
     assert_survives(&mut cluster, assignment);
+}
+
+#[test]
+fn ignores_reports_of_silence_without_the_report_key() {
+    let (mut cluster, assignment, writer, _) = start_unsaved_match(2);
+    let group = cluster.get_group(assignment);
+    cluster.report_key ^= 1;
+    for elapsed in (0..320).map(|step| STEP * step) {
+        cluster.run_writer(&writer, group.id, elapsed, &[STANDBY]);
+        cluster.advance_time(STEP);
+    }
+    cluster.run_blocks(2);
+    assert_eq!(cluster.get_group(assignment), group);
 }
 
 #[test]

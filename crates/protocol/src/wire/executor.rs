@@ -71,8 +71,9 @@ pub enum ExecutorRequest<'a> {
     /// again whenever the primary becomes silent, which makes the primary ask for pings.
     AwaitPromotion { group: GroupId },
     /// To the group's standby: the primary has stayed silent since the last `AwaitPromotion`. The
-    /// primary hands the group over if no writer has pinged meanwhile. It has no answer.
-    ReportSilence { group: GroupId },
+    /// primary hands the group over if no writer has pinged meanwhile. It has no answer, and is
+    /// ignored without the [`StandbyAddress::report_key`].
+    ReportSilence { group: GroupId, report_key: u64 },
     /// The slot's transactions up to `last_number` are a replay, which no addition after the first
     /// `addition_count` may precede. If one would, the executor closes the channel with `Requested`.
     /// It has no other answer.
@@ -262,6 +263,8 @@ pub struct StandbyAddress {
     pub lease: LeaseId,
     pub executor: String,
     pub address: String,
+    /// Only a client that has opened a member of the group in this term knows it.
+    pub report_key: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

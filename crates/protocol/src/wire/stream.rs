@@ -74,11 +74,18 @@ pub struct StreamHeartbeat {
     pub silent_periods: u32,
     /// The silence after which it will give up on the standby.
     pub timeout_periods: u32,
+    /// What a client's `ReportSilence` must have, once the group has a standby.
+    pub report_key: Option<u64>,
 }
 
 impl Default for StreamHeartbeat {
     fn default() -> Self {
-        Self { handover_height: Height::MAX, silent_periods: 0, timeout_periods: 0 }
+        Self {
+            handover_height: Height::MAX,
+            silent_periods: 0,
+            timeout_periods: 0,
+            report_key: None,
+        }
     }
 }
 

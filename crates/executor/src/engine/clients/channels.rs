@@ -37,8 +37,8 @@ pub(in crate::engine) struct Channels {
     pub gates: Gates,
     /// The `OpenStream` requests of the last turn.
     pub stream_requests: Vec<(ConnectionId, Box<OpenStream>)>,
-    /// The groups whose primary the last turn reported as silent, and whether it did so repeatedly.
-    pub silence_reports: Vec<(GroupId, bool)>,
+    /// The groups whose primary the last turn reported as silent, with the key of a repeated report.
+    pub silence_reports: Vec<(GroupId, Option<u64>)>,
     /// Connections that may hold more output than their limits allow.
     overflowing: Vec<ConnectionId>,
     slow_consumer_count: u64,
@@ -221,7 +221,7 @@ impl Channels {
         awaited.retain(|&other| other != group);
         awaited.drain(..awaited.len().saturating_sub(MAX_AWAITED_GROUPS - 1));
         awaited.push(group);
-        self.silence_reports.push((group, false));
+        self.silence_reports.push((group, None));
     }
 
     /// Returns the work in bytes.

@@ -170,8 +170,8 @@ impl Turn<'_> {
             ExecutorRequest::AwaitPromotion { group } => {
                 self.channels.await_promotion(self.connection, group)
             }
-            ExecutorRequest::ReportSilence { group } => {
-                self.channels.silence_reports.push((group, true));
+            ExecutorRequest::ReportSilence { group, report_key } => {
+                self.channels.silence_reports.push((group, Some(report_key)));
             }
             ExecutorRequest::AnnounceReplay { channel, addition_count, last_number } => {
                 let address = self.get_address(channel);

@@ -325,6 +325,7 @@ impl Group {
             lease: receiver.id,
             executor: receiver.executor.clone(),
             address: receiver.address.clone(),
+            report_key: context.derive_report_key(info.id, info.term),
         });
         let previous =
             std::mem::replace(&mut self.get_gate(context.channels).standby, standby.clone());

@@ -82,6 +82,12 @@ impl StandbyContext<'_> {
         lease.rank_location(&self.config.region, &self.config.address)
     }
 
+    /// Nobody else can compute this signature, and no stream has it, since its receiver is this lease.
+    fn derive_report_key(&self, group: GroupId, term: GroupEpoch) -> u64 {
+        let proof = self.sign_open(group, term, self.lease).proof;
+        u64::from_le_bytes(*proof.first_chunk().expect("a signature has 64 bytes"))
+    }
+
     fn sign_open(&self, group: GroupId, number: GroupEpoch, receiver: LeaseId) -> OpenStream {
         let open = OpenStream { group, number, proof: Default::default() };
         let digest = open.compute_digest(self.config.chain_id, receiver);

@@ -138,7 +138,12 @@ impl Receiver {
     }
 
     /// The next period relays the report, so that thousands of clients cost the primary one message.
-    pub fn record_client_report(&mut self, is_repeated: bool, now: Time) {
+    /// Only a repeated report has a `report_key`, because only that can cause a failover.
+    pub fn record_client_report(&mut self, report_key: Option<u64>, now: Time) {
+        let is_repeated = report_key.is_some();
+        if is_repeated && report_key != self.replica.heartbeat.report_key {
+            return;
+        }
         self.client_report_time = now;
         self.client_report = self.client_report.max(Some(is_repeated));
     }

@@ -209,9 +209,9 @@ impl Replicas {
         self.has_new_failure
     }
 
-    pub fn record_client_report(&mut self, group: GroupId, is_repeated: bool, now: Time) {
+    pub fn record_client_report(&mut self, group: GroupId, report_key: Option<u64>, now: Time) {
         if let Some(receiver) = self.receivers.get_mut(&group) {
-            receiver.record_client_report(is_repeated, now);
+            receiver.record_client_report(report_key, now);
         }
     }
 

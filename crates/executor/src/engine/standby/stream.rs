@@ -214,11 +214,13 @@ impl Stream {
         self.monitor.count_period();
         self.leaving_periods = self.leaving_periods.map(|count| count + 1);
         let is_silent = self.is_silent();
+        let report_key = gate.standby.as_ref().map(|standby| standby.report_key);
         let Some(buffer) = gate.find_stream(self.id).filter(|_| !self.is_closed) else { return };
         buffer.append_record(&StreamRecord::Heartbeat(StreamHeartbeat {
             handover_height,
             silent_periods: self.monitor.get_silent_periods(),
             timeout_periods: self.monitor.get_timeout_periods(),
+            report_key,
         }));
         self.meter.count_period(buffer.get_position(), buffer.get_acknowledged(), is_silent);
         if !is_silent && self.phase == Phase::Synchronized {

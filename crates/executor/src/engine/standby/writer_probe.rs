@@ -1,7 +1,7 @@
 //! Finds out whether any writer of a group still reaches its primary in both directions.
 //!
-//! A client that its primary does not answer tells the standby, which relays that. Anyone can send
-//! such a report, so it only starts a probe, and the primary decides from the writers' answers.
+//! A client that its primary does not answer tells the standby, which relays that. It speaks only
+//! for itself, so its report starts a probe, and the primary decides from the writers' answers.
 
 use std::collections::BTreeSet;
 
