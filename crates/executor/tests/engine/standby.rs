@@ -326,6 +326,26 @@ fn refuses_a_stream_without_the_primarys_proof_or_for_another_epoch() {
 }
 
 #[test]
+fn accepts_a_stream_behind_more_anonymous_ones_than_it_queries_at_once() {
+    let mut cluster = Cluster::new(2);
+    cluster.blocked_links.insert((PRIMARY, STANDBY));
+    let assignment = cluster.delegate("m");
+    let group = cluster.get_group(assignment).id;
+    let fixture = &mut cluster.executors[STANDBY];
+    let mut open = OpenStream { group, number: GroupEpoch(1), proof: vec![0; 64].into() };
+    for _ in 0..1000 {
+        fixture.send_on_new_connection(ExecutorRequest::OpenStream(open.clone().into()));
+    }
+    let digest = open.compute_digest(CHAIN_ID, fixture.get_lease().unwrap());
+    open.proof = create_key(2).sign_digest(&digest).to_vec().into();
+    let connection = fixture.engine.open_connection(fixture.now);
+    fixture.send_requests(connection, &[ExecutorRequest::OpenStream(open.into())]);
+    fixture.advance_time(Duration::from_millis(5));
+    let responses = fixture.receive_responses(connection);
+    assert!(matches!(responses[..], [Response::Replicated(_)]), "{responses:?}");
+}
+
+#[test]
 fn discards_the_replica_of_a_candidate_that_was_never_attached() {
     let mut cluster = Cluster::new(2);
     cluster.executors[PRIMARY].holds_commits = true;

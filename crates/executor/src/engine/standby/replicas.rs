@@ -1,7 +1,7 @@
 //! The groups that this executor stands by for: accepting their streams, and taking them over.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_protocol::wire::{OpenStream, RequestId, StreamStatus};
 use leasehold_protocol::{
@@ -16,21 +16,49 @@ use super::replica::Replica;
 use super::{MAX_SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
 
-/// Anyone can send `OpenStream`, and each one costs the ledger a query.
+/// Anyone can send `OpenStream`, and each one costs the ledger a query. Further ones wait their
+/// turn, so that a refusal does not keep out a real primary.
 const MAX_PENDING_STREAMS: usize = 256;
+const PROOF_BYTES: usize = 64;
 
 /// An `OpenStream` whose proof waits for the primary's key.
 struct PendingStream {
-    /// `None` once it has closed. The entry still counts toward the limit.
-    connection: Option<ConnectionId>,
+    /// With its serial. The entry outlasts it, since its query still counts toward the limit.
+    connection: (ConnectionId, u32),
     open: Box<OpenStream>,
     period_count: u32,
+}
+
+impl PendingStream {
+    fn find_connection(&self, context: &mut StandbyContext<'_>) -> Option<ConnectionId> {
+        let (id, serial) = self.connection;
+        context.channels.connections.find_serial(id, serial).map(|_| id)
+    }
+
+    fn refuse_stream(&self, context: &mut StandbyContext<'_>, error: Error) {
+        if let Some(connection) = self.find_connection(context) {
+            context.channels.disconnect_client(context.delegations, connection, error);
+        }
+    }
+
+    /// Returns false if it has timed out.
+    fn run_period(&mut self, context: &mut StandbyContext<'_>) -> bool {
+        self.period_count += 1;
+        let is_late = self.period_count > MAX_SETUP_TIMEOUT_PERIODS;
+        if is_late {
+            let error = Error::Unavailable("the ledger did not confirm the stream".to_owned());
+            self.refuse_stream(context, error);
+        }
+        !is_late
+    }
 }
 
 #[derive(Default)]
 pub(in crate::engine) struct Replicas {
     receivers: BTreeMap<GroupId, Receiver>,
     pending: BTreeMap<RequestId, PendingStream>,
+    /// Those that wait for room in `pending`, which is full.
+    queued: VecDeque<PendingStream>,
     /// A stream has closed since the last `check_primaries`.
     has_new_failure: bool,
 }
@@ -101,13 +129,23 @@ impl Replicas {
             receiver.connection = Some(connection);
             return receiver.acknowledge_input(context, false);
         }
-        if self.pending.len() >= MAX_PENDING_STREAMS {
-            let error = Error::Unavailable("too many streams wait for the ledger".to_owned());
+        if open.proof.len() != PROOF_BYTES {
+            let error = Error::Unauthorized(format!("a stream's proof has {PROOF_BYTES} bytes"));
             return context.channels.disconnect_client(context.delegations, connection, error);
         }
-        let id = context.query_group(open.group);
-        self.pending
-            .insert(id, PendingStream { connection: Some(connection), open, period_count: 0 });
+        let connection = (connection, context.channels.connections[connection].serial);
+        self.queued.push_back(PendingStream { connection, open, period_count: 0 });
+        self.send_queries(context);
+    }
+
+    fn send_queries(&mut self, context: &mut StandbyContext<'_>) {
+        while self.pending.len() < MAX_PENDING_STREAMS
+            && let Some(stream) = self.queued.pop_front()
+        {
+            if stream.find_connection(context).is_some() {
+                self.pending.insert(context.query_group(stream.open.group), stream);
+            }
+        }
     }
 
     /// The ledger answered query `id` at `height`.
@@ -123,9 +161,9 @@ impl Replicas {
         {
             receiver.superseded_height = height;
         }
-        let Some(PendingStream { connection: Some(connection), open, .. }) =
-            self.pending.remove(&id)
-        else {
+        let Some(pending) = self.pending.remove(&id) else { return };
+        self.send_queries(context);
+        let (Some(connection), open) = (pending.find_connection(context), pending.open) else {
             return;
         };
         let primary = match self.check_stream(context, groups, &open, report) {
@@ -194,9 +232,6 @@ impl Replicas {
     }
 
     pub fn handle_closed(&mut self, connection: ConnectionId) {
-        for pending in self.pending.values_mut() {
-            pending.connection.take_if(|id| *id == connection);
-        }
         for receiver in self.receivers.values_mut() {
             if receiver.connection.take_if(|id| *id == connection).is_some() {
                 receiver.monitor.record_failure();
@@ -231,15 +266,9 @@ impl Replicas {
     }
 
     pub(super) fn run_period(&mut self, context: &mut StandbyContext<'_>) {
-        self.pending.retain(|_, pending| {
-            pending.period_count += 1;
-            let is_late = pending.period_count > MAX_SETUP_TIMEOUT_PERIODS;
-            if let Some(connection) = pending.connection.filter(|_| is_late) {
-                let error = Error::Unavailable("the ledger did not confirm the stream".to_owned());
-                context.channels.disconnect_client(context.delegations, connection, error);
-            }
-            !is_late
-        });
+        self.pending.retain(|_, pending| pending.run_period(context));
+        self.queued.retain_mut(|queued| queued.run_period(context));
+        self.send_queries(context);
         let excess_groups = self.list_excess_groups(context);
         for (group, receiver) in &mut self.receivers {
             receiver.run_period(context, context.is_draining || excess_groups.contains(group));
@@ -302,11 +331,9 @@ impl Replicas {
     /// To be called when this executor's lease has ended.
     pub fn discard_all(&mut self, context: &mut StandbyContext<'_>) {
         std::mem::take(&mut self.receivers).values().for_each(|it| it.close_stream(context));
-        for connection in
-            std::mem::take(&mut self.pending).into_values().filter_map(|it| it.connection)
-        {
-            let error = Error::LeaseEnded(context.lease);
-            context.channels.disconnect_client(context.delegations, connection, error);
+        let pending = std::mem::take(&mut self.pending).into_values();
+        for stream in pending.chain(self.queued.drain(..)) {
+            stream.refuse_stream(context, Error::LeaseEnded(context.lease));
         }
     }
 }
