@@ -5,14 +5,16 @@
 
 use std::io::{self, Read, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::{ExitCode, Output, Stdio};
+use std::process::{Command, ExitCode, Output, Stdio};
 use std::time::Duration;
 
 use leasehold_protocol::{Error, check_limit};
 use leasehold_runtime::{
     CodeOptions, CompileError, CompiledModule, MemoryProtection, Program, generate_code,
 };
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, setrlimit, waitid,
+};
 use tokio::io::AsyncWriteExt;
 
 /// The hidden subcommand with which an executor starts its own binary. It calls [`run_compiler`].
@@ -26,8 +28,11 @@ const MIN_ADDRESS_SPACE_BYTES: u64 = (2 * MAX_MEMORY_MEBIBYTES) << 20;
 const MAX_CPU_SECONDS: u64 = 20;
 /// The executor keeps the code in its own memory.
 const MAX_CODE_BYTES: usize = 32 * 1024 * 1024;
-/// A child that lives this long within its CPU time is paused or starved.
+/// A child that lives this long within its CPU time is frozen or starved.
 const TIMEOUT: Duration = Duration::from_secs(300);
+/// A child that a signal has stopped for this long is replaced.
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+const STOP_CHECK_COUNT: u32 = 60;
 /// Cranelift recurses little, but a module chooses its input.
 const STACK_BYTES: usize = 16 * 1024 * 1024;
 /// The status of a panic too.
@@ -72,10 +77,36 @@ async fn run_child(module: &[u8], options: CodeOptions) -> io::Result<Output> {
     command.args(options.has_time_limit.then_some(TIME_LIMIT_FLAG));
     // The allocator would map 1 GiB before the limit on memory is set.
     command.env("MIMALLOC_ARENA_RESERVE", "32MiB").env("RUST_BACKTRACE", "0");
+    run_command(command, module, STOP_TIMEOUT).await
+}
+
+async fn run_command(
+    mut command: Command,
+    input: &[u8],
+    stop_timeout: Duration,
+) -> io::Result<Output> {
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
-    child.stdin.take().expect("it is piped").write_all(module).await?;
-    child.wait_with_output().await
+    let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).expect("it has not been awaited");
+    let exchange_data = async {
+        child.stdin.take().expect("it is piped").write_all(input).await?;
+        child.wait_with_output().await
+    };
+    tokio::select! {
+        output = exchange_data => output,
+        () = wait_until_stopped(pid, stop_timeout) => Err(io::Error::other("a signal has stopped its process")),
+    }
+}
+
+/// It counts checks instead of time, so a pause of the executor with its children ends nothing.
+async fn wait_until_stopped(pid: Pid, duration: Duration) {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let mut stopped_count = 0;
+    while stopped_count < STOP_CHECK_COUNT {
+        tokio::time::sleep(duration / STOP_CHECK_COUNT).await;
+        let is_stopped = matches!(waitid(WaitId::Pid(pid), options), Ok(Some(_)));
+        stopped_count = if is_stopped { stopped_count + 1 } else { 0 };
+    }
 }
 
 fn classify_failure(
@@ -167,4 +198,16 @@ fn blames_the_host_for_an_allocation_that_fails_below_its_address_space_limit() 
     };
     let is_host_fault = |limit| matches!(classify_failure(&output, limit), CompileError::Host(_));
     assert_eq!([None, Some(4 << 30), Some(340 << 20)].map(is_host_fault), [false, false, true]);
+}
+
+#[tokio::test]
+async fn fails_for_a_stopped_child_but_waits_for_a_slow_one() {
+    let run_script = async |script: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]);
+        let output = run_command(command, &[], Duration::from_millis(600));
+        let result = tokio::time::timeout(TIMEOUT / 10, output).await;
+        result.expect("the result precedes the timeout").is_ok()
+    };
+    assert_eq!(tokio::join!(run_script("kill -STOP $$"), run_script("sleep 2")), (false, true));
 }
