@@ -63,9 +63,9 @@ impl FailoverHistory {
         );
     }
 
-    /// `info` has just reverted, because its lease expired. If its executor removed a healthy partner,
+    /// `info` has just reverted, at its lease's expiry or its revoke's deadline. If its executor removed a healthy partner,
     /// it must have been healthy too, and have failed later.
-    fn check_partner_removal(&self, info: &DelegationInfo) {
+    pub(super) fn check_partner_removal(&self, info: &DelegationInfo) {
         let (number, failed) = (info.assignment.number, parse_executor_name(&info.executor));
         let Some(Protection { group, executors }) = self.protections.get(&number) else { return };
         let Some(&(request_time, _)) = self.request_times.get(&(failed, group.id, group.epoch))

@@ -149,6 +149,13 @@ impl Checker {
         if let (Some(standby), Some(lease)) =
             (&revoked.standby, revoked.group.and_then(|it| it.standby))
         {
+            // A detachment after the revoke is judged as one before a lease's expiry.
+            let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
+            if previous.and_then(|it| it.group).is_some_and(|group| {
+                group.primary == revoked.assignment.lease && group.standby.is_none()
+            }) {
+                return self.failovers.check_partner_removal(info);
+            }
             assert!(
                 has_failed(standby, lease)
                     && has_failed(&revoked.executor, revoked.assignment.lease),
