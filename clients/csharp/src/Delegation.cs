@@ -129,6 +129,8 @@ public sealed class Delegation : IDisposable
         closed.SetResult(reason);
     }
 
+    internal void DropUpdates() => events.DropUpdates();
+
     private HandleEvent? ApplyNotice(Fields notice)
     {
         var type = notice.Get<string>("type");

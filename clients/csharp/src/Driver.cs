@@ -168,6 +168,9 @@ internal sealed class Driver : IDisposable
     {
         try
         {
+            // Unread updates may be what fills the heap, and the application may wait for a task instead of reading them.
+            if (error is OutOfMemoryException)
+                lock (Gate) foreach (var entry in handles) entry.Value.DropUpdates();
             // A stack trace needs much memory.
             var cause = error is OutOfMemoryException ? error.Message : error.ToString();
             FailPendingWork(LeaseholdException.Create("outcome_unknown", $"the client failed with an internal error: {cause}"));

@@ -1,5 +1,3 @@
-using System.Collections.Concurrent;
-
 namespace Leasehold;
 
 /// <summary>The unread events of one handle. Only updates are dropped when nobody reads them.</summary>
@@ -8,7 +6,9 @@ internal sealed class EventQueue
     private const int MaxLength = 4096;
     private const long MaxBytes = 64 << 20;
 
-    private readonly ConcurrentQueue<(HandleEvent Event, long ByteCount)> events = new();
+    private readonly UpdatesDroppedEvent updatesDropped = new();
+    /// <summary>Is its own lock.</summary>
+    private readonly Queue<(HandleEvent Event, long ByteCount)> events = new();
     private readonly SemaphoreSlim unreadCount = new(0);
     private long unreadBytes;
     private bool isDroppingUpdates;
@@ -23,14 +23,27 @@ internal sealed class EventQueue
             var wasDropping = isDroppingUpdates;
             isDroppingUpdates = unreadCount.CurrentCount >= MaxLength || Interlocked.Read(ref unreadBytes) > MaxBytes;
             if (isDroppingUpdates && wasDropping) return;
-            if (isDroppingUpdates) handleEvent = new UpdatesDroppedEvent();
+            if (isDroppingUpdates) handleEvent = updatesDropped;
         }
         // After a gap, a state also retains what the missing updates have changed.
         var byteCount = handleEvent is not UpdateEvent update ? 0 : isLastEventUpdate ? update.State.UnsharedBytes : update.State.CountBytes();
         isLastEventUpdate = handleEvent is UpdateEvent;
         Interlocked.Add(ref unreadBytes, byteCount);
-        events.Enqueue((handleEvent, byteCount));
+        lock (events) events.Enqueue((handleEvent, byteCount));
         unreadCount.Release();
+    }
+
+    /// <summary>Frees the unread updates without allocating. Each leaves an event, so the count stays valid.</summary>
+    public void DropUpdates()
+    {
+        lock (events)
+        {
+            for (var count = events.Count; count > 0; count--)
+            {
+                var (handleEvent, byteCount) = events.Dequeue();
+                events.Enqueue((handleEvent is UpdateEvent ? updatesDropped : handleEvent, byteCount));
+            }
+        }
     }
 
     public HandleEvent? PollEvent() => closed == null && unreadCount.Wait(0) ? TakeEvent() : null;
@@ -43,7 +56,9 @@ internal sealed class EventQueue
 
     private HandleEvent TakeEvent()
     {
-        var (handleEvent, byteCount) = events.TryDequeue(out var next) ? next : (closed!, 0);
+        HandleEvent handleEvent;
+        long byteCount;
+        lock (events) (handleEvent, byteCount) = events.TryDequeue(out var next) ? next : (closed!, 0);
         Interlocked.Add(ref unreadBytes, -byteCount);
         if (handleEvent is ClosedEvent last)
         {
