@@ -95,6 +95,7 @@ pub enum Outcome {
         /// With `keys_changed`: the keys that were changed or delegated again.
         changed_keys: Vec<String>,
         /// With `program_failed`: the message of the last trap.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
         message: Option<String>,
     },
 }
