@@ -316,8 +316,14 @@ fn keeps_its_replica_for_a_switch_that_its_feed_shows_late() {
     let mut open = OpenStream { group: group.id, number: GroupEpoch(4), proof: Default::default() };
     let digest = open.compute_digest(CHAIN_ID, standby.get_lease().unwrap());
     open.proof = create_key(2).sign_digest(&digest).to_vec().into();
-    standby.send_on_new_connection(ExecutorRequest::OpenStream(Box::new(open)));
+    let connection = standby.engine.open_connection(standby.now);
+    standby.send_requests(connection, &[ExecutorRequest::OpenStream(Box::new(open))]);
     game.run_steps(1);
+    let responses = game.cluster.executors[STANDBY].receive_responses(connection);
+    assert!(
+        matches!(&responses[..], [Response::Disconnect(error)] if error.get_code() == "invalid"),
+        "{responses:?}"
+    );
     game.cluster.executors[STANDBY].holds_feed = false;
     let lease = game.cluster.executors[STANDBY].get_lease();
     game.assert_continues();
