@@ -428,3 +428,16 @@ All 83 patches were run and detected, 67 of them by the simulator. One no longer
 | | Only a scripted test | `append-repeated-only-after-heartbeat` |
 | `6e359ec`, up to 400 seeds, with control runs | The simulator | `deposit-also-credited` 3, `held-credit-not-awaited` 5, `late-self-fence` 6, `no-credit-after-release` 0, `no-delegation-number-check` 8, `no-probe-connection` 8, `no-self-fence` 1, `no-transaction-number-check` 4, `prefix-overlaps-prefix` 27, `prefix-takes-locked-key` 1, `publication-without-agreement` 3, `read-before-publication` 5, `reassignment-without-request` 5, `refund-after-finish` 0, `refund-at-revert` 0, `refund-not-debited` 5, `relayed-duplicate-executed` 159, `repeated-join-charged-twice` 19, `resume-after-change` 4, `revoke-instead-of-report` 15, `slot-epochs-ignored` 35, `stale-replication-progress` 3, `standby-acknowledgement-after-promote` 2, `standby-attach-before-catch-up` 228, `standby-base-not-from-ledger` 1, `standby-checkpoint-before-acknowledgement` 3, `standby-checkpoint-of-other-lease` 1, `standby-finish-forgotten` 21, `standby-new-member-outside-stream` 83, `standby-no-epoch-check` 8, `standby-no-output-commit` 3, `standby-read-without-round-trip` 21, `standby-release-before-detach` 0, `standby-release-during-attach` 68, `standby-release-forgotten` 20, `standby-replica-discarded` 5, `standby-revocation-not-in-promotion` 133, `standby-serves-before-promotion` 8, `standby-stream-number-ignored` 88, `successor-without-additions` 0, `two-poll-answers` 16, `vote-from-old-disk` 51 |
 | | Only a scripted test | `checkpoint-prepared-with-replaced-model`, `divergent-voter-never-campaigns`, `ended-group-restored`, `no-idle-ping`, `one-poll-round`, `renewal-behind-commits`, `renewal-without-bypass`, `standby-checkpoint-of-earlier-term`, `standby-isolated-does-not-yield`, `standby-replacement-not-awaited`, `switch-discards-state`, `switch-replica-replaced`, `switch-without-marker` |
+
+## The injected bugs after the fixes of bugs 1 to 163
+
+All 84 patches compiled. 76 ran on `f4c10b3`, and 8 that only a scripted test detects ran on `3bf93b0` against the tests alone.
+
+| Result | Patches |
+|---|---|
+| Detected by the simulator, within 150 or 300 seeds, with control runs | 65 |
+| Detected by a scripted test | 16. Of these, only `kept-state-loses-deposit` was also given to the simulator, which missed it in 150 seeds. |
+| Not detected | `no-leader-change`, `slot-epochs-ignored`, `switch-replica-replaced` |
+
+Those three now fail `keeps_applying_across_an_election`, `counts_no_transaction_of_a_later_holder_as_its_own` and `keeps_its_replica_for_a_switch_that_its_feed_shows_late`.
+On `be0bbfd`, with the [narrower exemptions](bug-105-simulator-excuses-too-much.md), the simulator detected the three new patches, and the 8 earlier ones that were run again.
