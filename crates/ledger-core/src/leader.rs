@@ -111,6 +111,10 @@ impl Leader {
         }
     }
 
+    pub fn record_turn(&mut self, now: Time) {
+        self.builder.record_turn(now);
+    }
+
     pub fn is_idle(&self) -> bool {
         matches!(self.phase, Phase::Idle(_))
     }

@@ -20,7 +20,7 @@ mod uploads;
 mod validation;
 mod view;
 
-pub use builder::CpuClock;
+pub use builder::{CpuClock, MAX_TURN_INTERVAL};
 pub use class::{Class, PerClass};
 pub use forwarding::is_relayed_submission;
 pub use leader::Step;

@@ -112,6 +112,14 @@ impl Sequencer {
         self.replay_duration += duration;
     }
 
+    /// The driver calls this before `handle_timeout`, and at least every `MAX_TURN_INTERVAL`. A much
+    /// longer interval is a pause of the process, which does not count toward the expiry of a lease.
+    pub fn record_turn(&mut self, now: Time) {
+        if let Some(leader) = &mut self.leader {
+            leader.record_turn(now);
+        }
+    }
+
     pub fn get_view(&self) -> &Arc<View> {
         &self.view
     }

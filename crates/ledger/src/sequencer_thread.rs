@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use leasehold_consensus::{Event, LogPosition};
-use leasehold_ledger_core::{Class, Command, Output, Sequencer, Step, View};
+use leasehold_ledger_core::{Class, Command, MAX_TURN_INTERVAL, Output, Sequencer, Step, View};
 use leasehold_ledger_state::State;
 use leasehold_os::read_clock;
 use leasehold_protocol::{StateHash, Time};
@@ -25,7 +25,6 @@ use crate::relay_queue::RelayQueue;
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
 const WALL_CLOCK_TOLERANCE: Duration = Duration::from_millis(100);
-const MAX_WAIT: Duration = Duration::from_secs(60);
 
 pub(crate) enum Input {
     /// For an entry, the sender gets `Sequencer::get_digest` when the event has been handled.
@@ -133,7 +132,9 @@ impl SequencerThread {
         inputs: &Receiver<Input>,
         commands: &Receiver<Command>,
     ) -> anyhow::Result<()> {
-        let timeout = self.sequencer.get_deadline().unwrap_or(Time::MAX) - read_clock();
+        let now = read_clock();
+        self.sequencer.record_turn(now);
+        let timeout = self.sequencer.get_deadline().unwrap_or(Time::MAX) - now;
         if timeout.is_zero() {
             for input in inputs.try_iter().take(inputs.len()) {
                 self.handle_input(input)?;
@@ -144,7 +145,8 @@ impl SequencerThread {
             }
             self.handle_timeout();
         } else {
-            let max_wait = if self.relay_queue.is_empty() { MAX_WAIT } else { Duration::ZERO };
+            let max_wait =
+                if self.relay_queue.is_empty() { MAX_TURN_INTERVAL } else { Duration::ZERO };
             select_biased! {
                 recv(inputs) -> input => self.handle_input(input.expect("self has a sender"))?,
                 recv(commands) -> command => {
@@ -231,6 +233,7 @@ impl SequencerThread {
     fn handle_timeout(&mut self) {
         let now = read_clock();
         let unix_ms = self.convert_to_unix_ms(now);
+        self.sequencer.record_turn(now);
         match self.sequencer.handle_timeout(now, unix_ms) {
             Some(Step::Open) => drop(self.record_step("open", now)),
             Some(Step::ApplyCommits) => drop(self.record_step("early", now)),

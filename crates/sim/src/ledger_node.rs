@@ -189,6 +189,7 @@ impl LedgerNode {
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.consensus.handle_timeout(now);
+        self.sequencer.record_turn(now);
         self.sequencer.handle_timeout(now, 0);
         while let Some(read) = self.waiting_reads.pop_front_if(|read| read.deadline <= now) {
             self.finish_read(&read, None);

@@ -10,6 +10,7 @@ mod commit_queue;
 mod expiries;
 mod fair_queue;
 mod leases;
+mod pause_meter;
 mod shares;
 mod silence_timer;
 mod work_meter;
@@ -27,6 +28,8 @@ use leasehold_protocol::{
     Block, Body, Demand, Error, Height, LeaseId, Parameters, Part, PrincipalId, Receipt,
     SignedTransaction, StateHash, Time, TransactionId,
 };
+pub use pause_meter::MAX_TURN_INTERVAL;
+use pause_meter::PauseMeter;
 pub use work_meter::CpuClock;
 use work_meter::WorkMeter;
 pub(crate) use write_credits::Allotment;
@@ -148,6 +151,7 @@ pub(crate) struct Builder {
     commits: CommitQueue,
     credits: WriteCredits,
     meter: WorkMeter,
+    pauses: PauseMeter,
     /// The guaranteed writes that each class has not used, while it has had a backlog.
     deficits: PerClass<u32>,
     /// A moving average of the writes per block that each of `queues` supplied.
@@ -170,12 +174,17 @@ impl Builder {
             commits: CommitQueue::new(block_writes),
             credits: WriteCredits::default(),
             meter: WorkMeter::new(read_cpu_clock),
+            pauses: PauseMeter::new(read_cpu_clock),
             deficits: PerClass::default(),
             average_writes: PerClass::default(),
             backlog_writes: 0,
             average_late_writes: 0.0,
             expiries: ExpiryPolicy::new(state),
         }
+    }
+
+    pub fn record_turn(&mut self, now: Time) {
+        self.pauses.record_turn(now);
     }
 
     pub fn get_queued_writes(&self) -> PerClass<u32> {
@@ -284,7 +293,7 @@ impl Builder {
         seal_time: Time,
         state: &State,
     ) -> (OpenBlock, Vec<Allotment>) {
-        self.expiries.begin_block(now, state);
+        self.expiries.begin_block(now - self.pauses.total_pause, state);
         let pending = state.begin_block();
         let expiry_count = self.expiries.list_due_expiries(pending.get_state()).len() as u32;
         let mut block = OpenBlock {

@@ -5,6 +5,7 @@ mod bundles;
 mod fixture;
 mod leases;
 mod metering;
+mod pauses;
 mod refusals;
 mod scheduling;
 mod sequencing;
