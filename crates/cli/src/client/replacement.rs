@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use leasehold_client::Error::Refused;
-use leasehold_protocol::Error::NotResumable;
+use leasehold_protocol::Error::{NotFound, NotResumable, Unavailable};
 use leasehold_protocol::{
     Continuation, DelegationNumber, End, EndReason, Placement, ProgramChange,
 };
@@ -31,15 +31,45 @@ pub(super) async fn resume_with_change(
     let Some(mut successor) = find_unchanged_successor(context, number).await? else {
         return Err(refusal.into());
     };
+    check_request(context, &placement, change).await?;
+    context.client.revoke(successor).await?;
     let replace = async {
         loop {
-            match revoke_and_resume(context, successor, &placement, change).await? {
+            match race_resume(context, successor, &placement, change).await? {
                 Ok(number) => return Ok(number),
                 Err(next_successor) => successor = next_successor,
             }
+            context.client.revoke(successor).await?;
         }
     };
-    context.wait_for("the replacement of the program", replace).await
+    let failure = match context.wait_for("the replacement of the program", replace).await {
+        Ok(number) => return Ok(number),
+        Err(failure) => failure,
+    };
+    let effect = match context.client.resume(successor, Placement::default()).await {
+        Ok(next) => format!("delegation {successor} was revoked and continues as {}", next.number),
+        Err(_) => format!("delegation {successor} was revoked and may need a resume"),
+    };
+    Err(failure.into_outcome_unknown(&effect))
+}
+
+/// The ledger checks the program and the executor only once the delegation is resumable.
+async fn check_request(context: &Context, placement: &Placement, change: ProgramChange) -> Result {
+    if let Some(hash) = change.hash
+        && context.client.list_programs().await?.iter().all(|program| program.hash != hash)
+    {
+        return Err(NotFound(format!("program {hash}")).into());
+    }
+    let Some(name) = &placement.executor else { return Ok(()) };
+    let mut leases = context.client.list_leases().await?;
+    leases.retain(|lease| lease.executor == *name);
+    if leases.is_empty() {
+        Err(NotFound(format!("a lease of executor {name:?}")).into())
+    } else if leases.iter().all(|lease| lease.is_draining || lease.is_cordoned) {
+        Err(Unavailable(format!("executor {name:?} is draining or cordoned")).into())
+    } else {
+        Ok(())
+    }
 }
 
 /// Returns the active successor of a revoked delegation, if it has that one's program and fuel.
@@ -63,15 +93,14 @@ async fn find_unchanged_successor(
     Ok((is_unchanged && successor.end.is_none()).then_some(assignment.number))
 }
 
-/// The inner error is the successor that an automatic resume started first.
-async fn revoke_and_resume(
+/// `number` was just revoked. The inner error is the successor that an automatic resume started first.
+async fn race_resume(
     context: &Context,
     number: DelegationNumber,
     placement: &Placement,
     change: ProgramChange,
 ) -> Result<std::result::Result<DelegationNumber, DelegationNumber>> {
     let client = &context.client;
-    client.revoke(number).await?;
     let (mut resumes, mut interval) =
         (FuturesUnordered::new(), tokio::time::interval(RESUME_INTERVAL));
     loop {

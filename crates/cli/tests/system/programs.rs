@@ -45,6 +45,39 @@ fn deploys_and_calls_a_program_on_the_command_line() {
     });
 }
 
+#[test]
+fn failed_replacement_of_a_program_leaves_the_successor_running() {
+    let configure = |options: &mut leasehold_cluster::ClusterOptions| {
+        (options.executor_count, options.executor_capacity) = (2, 1);
+    };
+    run_system(configure, async |system| {
+        let cli = Cli::new(system);
+        let hash = cli.run_text(&format!("program deploy {EXAMPLE_PATH}.wasm")).trim().to_owned();
+        cli.run_json("delegate occupant --executor executor-2");
+        let number =
+            cli.run_json(&format!("delegate ann --program {hash} --name race"))["number"].clone();
+        cli.run_json(&format!("revoke {number}"));
+        cli.run_json(&format!("resume {number}"));
+        let running = system.client.get_delegation_by_name("race").await?;
+
+        let absent = "ab".repeat(32);
+        cli.assert_fails(&format!("resume {number} --program {absent}"), "not_found", &absent);
+        let replace = format!("resume {number} --fuel 500000 --executor");
+        cli.assert_fails(&format!("{replace} absent"), "not_found", "absent");
+        let latest = system.client.get_delegation_by_name("race").await?;
+        assert_eq!((latest.assignment, latest.revoke_height), (running.assignment, None));
+
+        cli.assert_fails(
+            &format!("{replace} executor-2 --timeout 8s"),
+            "outcome_unknown",
+            "continues as",
+        );
+        let latest = system.client.get_delegation_by_name("race").await?;
+        assert_eq!((latest.end, latest.terms.program), (None, running.terms.program));
+        Ok(())
+    });
+}
+
 /// Validating such a module in full takes seconds: each of the targets has 1,000 results.
 #[test]
 fn seals_blocks_while_it_refuses_modules_that_are_slow_to_validate() {
