@@ -11,6 +11,7 @@ mod fixture;
 mod leases;
 mod life_cycle;
 mod link;
+mod long_calls;
 mod models;
 mod modules;
 mod partitions;

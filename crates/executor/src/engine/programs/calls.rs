@@ -35,7 +35,7 @@ impl Programs {
             return Err(Error::Invalid(format!("delegation {number} has no program to call")));
         };
         self.shares.update_rates(now);
-        self.shares.check_resumed(now)?;
+        self.shares.check_resumed(state.share, now)?;
         state.bucket.check_burst("the calls of this match", CALL_BURST, now)?;
         self.shares.table[state.share].bucket.check_burst(
             "the owner's programs",

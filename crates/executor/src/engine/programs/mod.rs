@@ -198,7 +198,7 @@ impl Programs {
     fn charge_call(&mut self, share: usize, start: Time, now: Time) -> Duration {
         let cost = self.host.measure_call(start, self.output.fuel);
         self.shares.table[share].charge_time(cost, now);
-        self.shares.record_call_end(cost, self.host.get_call_end(cost, now));
+        self.shares.record_call(share, cost, now, self.host.get_call_end(cost, now));
         cost
     }
 

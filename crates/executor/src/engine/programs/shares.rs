@@ -21,6 +21,8 @@ const TICK_BURST: Duration = Duration::from_millis(2);
 pub(super) const CALL_BURST: Duration = Duration::from_millis(4);
 /// A call this long has kept the feed and the renewals waiting, which need several turns of the loop.
 const LONG_CALL: Duration = Duration::from_millis(50);
+/// For this long after a long call, its owner's next call is expected to be long too.
+const LONG_CALL_PERIOD: Duration = Duration::from_secs(10);
 const LOG_LINE_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_BURST: Duration = Duration::from_secs(5);
 
@@ -55,6 +57,10 @@ pub(super) struct Share {
     pub bucket: Bucket,
     /// Until then, the owner's calls are expected to be slow.
     pub slow_until: Time,
+    /// Until then, the owner's programs wait for the pause after any owner's long call.
+    long_until: Time,
+    /// No program of the owner runs before this time.
+    resume_at: Time,
     /// `None` while the owner is alone on the executor.
     permille: Option<u32>,
     window_cost: Duration,
@@ -73,7 +79,8 @@ impl Share {
     /// Returns when the owner's next tick may run.
     #[inline]
     pub fn get_deadline(&self) -> Time {
-        self.timers.get_deadline().map_or(Time::MAX, |due| due.max(self.bucket.0 - TICK_BURST))
+        let start = self.resume_at.max(self.bucket.0 - TICK_BURST);
+        self.timers.get_deadline().map_or(Time::MAX, |due| due.max(start))
     }
 
     /// Logs a line about the call at `sequence`, within the owner's rate limit.
@@ -94,6 +101,16 @@ impl Share {
     }
 }
 
+/// Follows a long call, and keeps another long call from starting.
+#[derive(Default)]
+struct Pause {
+    /// The share that made the call.
+    index: usize,
+    end: Time,
+    /// Replaces `end` for that share if the pause delays another, which so gets an equal part.
+    extended_end: Time,
+}
+
 #[derive(Default)]
 pub(super) struct Shares {
     /// One per owner that has had a program here.
@@ -103,8 +120,7 @@ pub(super) struct Shares {
     window_start: Time,
     /// The share whose ticks ran last.
     cursor: usize,
-    /// No program of any owner runs before this time.
-    resume_at: Time,
+    pause: Pause,
 }
 
 impl Shares {
@@ -116,6 +132,8 @@ impl Shares {
                 timers: TimerQueue::default(),
                 bucket: Bucket::default(),
                 slow_until: Time::ZERO,
+                long_until: Time::ZERO,
+                resume_at: Time::ZERO,
                 permille: None,
                 window_cost: Duration::ZERO,
                 log_bucket: Bucket::default(),
@@ -125,27 +143,55 @@ impl Shares {
     }
 
     pub fn get_deadline(&self) -> Time {
-        self.table.iter().map(Share::get_deadline).min().unwrap_or(Time::MAX).max(self.resume_at)
+        self.table.iter().map(Share::get_deadline).min().unwrap_or(Time::MAX)
     }
 
-    /// Leaves the rest of the core free after a long call, whoever owns the next one.
+    /// Leaves the rest of the core free after a long call. The owners without a recent long call may
+    /// continue, unless this call started during a pause: at most two long calls are consecutive.
     #[inline]
-    pub fn record_call_end(&mut self, cost: Duration, end: Time) {
-        if cost >= LONG_CALL {
-            self.resume_at = end + cost * (1000 - PROGRAM_PERMILLE) / PROGRAM_PERMILLE;
+    pub fn record_call(&mut self, index: usize, cost: Duration, start: Time, end: Time) {
+        if cost < LONG_CALL {
+            return;
+        }
+        let stops_all = start < self.pause.end;
+        let compute_end = |permille| end + cost * (1000 - permille) / permille;
+        self.pause = Pause {
+            index,
+            end: compute_end(PROGRAM_PERMILLE).max(self.pause.end),
+            extended_end: compute_end(PROGRAM_PERMILLE / 2),
+        };
+        self.table[index].long_until = end + LONG_CALL_PERIOD;
+        for other in 0..self.table.len() {
+            let share = &mut self.table[other];
+            if stops_all || end < share.long_until {
+                let has_due_tick = share.get_deadline() < self.pause.end;
+                share.resume_at = share.resume_at.max(self.pause.end);
+                if has_due_tick {
+                    self.record_delay(other);
+                }
+            }
+        }
+    }
+
+    /// The pause has delayed a tick or a call of the share at `index`.
+    fn record_delay(&mut self, index: usize) {
+        if index != self.pause.index {
+            let resume_at = &mut self.table[self.pause.index].resume_at;
+            *resume_at = self.pause.extended_end.max(*resume_at);
         }
     }
 
     #[inline]
-    pub fn check_resumed(&self, now: Time) -> Result<(), Error> {
-        Bucket(self.resume_at).check_burst("the programs", Duration::ZERO, now)
+    pub fn check_resumed(&mut self, index: usize, now: Time) -> Result<(), Error> {
+        let resume_at = self.table[index].resume_at;
+        if now < resume_at && resume_at <= self.pause.end {
+            self.record_delay(index);
+        }
+        Bucket(resume_at).check_burst("the programs", Duration::ZERO, now)
     }
 
     /// Returns the next share in rotation that has a tick to run.
     pub fn find_due(&mut self, now: Time) -> Option<usize> {
-        if now < self.resume_at {
-            return None;
-        }
         let mut indexes = (self.cursor + 1..self.table.len()).chain(0..=self.cursor);
         self.cursor = indexes
             .find(|&index| self.table.get(index).is_some_and(|it| it.get_deadline() <= now))?;
@@ -194,6 +240,42 @@ mod tests {
             }
         }
         counts.map(|count| (count + 50) / 100 * 10)
+    }
+
+    /// Owner 0 has ticks of 100 ms that are always due. Owner 1 has just made a long call, and then
+    /// tries one short call at a time, `retry_delay_ms` after it may. Returns how many ran in 5 s.
+    fn count_calls_beside_long_ticks(retry_delay_ms: u64) -> u32 {
+        let (cost, step) = (Duration::from_millis(100), Duration::from_millis(1));
+        let mut shares = Shares { owner_count: 2, ..Shares::default() };
+        let [busy, other] = [0, 1].map(|owner| shares.find_or_insert(PrincipalId(owner)));
+        shares.record_call(other, cost, Time::ZERO, Time::ZERO + cost);
+        let (mut now, mut call_at, mut call_count) = (Time::ZERO + 2 * cost, Time::ZERO, 0);
+        while now < Time::ZERO + Duration::from_secs(5) {
+            if shares.check_resumed(busy, now).is_ok() {
+                shares.record_call(busy, cost, now, now + cost);
+                now += cost;
+            }
+            if now >= call_at {
+                let delay_ms = match shares.check_resumed(other, now) {
+                    Err(Error::Overloaded { retry_after_ms, .. }) => u64::from(retry_after_ms),
+                    result => {
+                        call_count += u32::from(result.is_ok());
+                        0
+                    }
+                };
+                call_at = now + Duration::from_millis(delay_ms + retry_delay_ms);
+            }
+            now += step;
+        }
+        call_count
+    }
+
+    #[test]
+    fn leaves_time_after_the_pause_for_an_owner_that_it_delayed() {
+        for retry_delay_ms in [1, 10, 50, 100] {
+            let call_count = count_calls_beside_long_ticks(retry_delay_ms);
+            assert!(call_count >= 15, "{call_count} calls with a delay of {retry_delay_ms} ms");
+        }
     }
 
     #[test]
