@@ -175,8 +175,8 @@ impl Engine {
             }
         }
         self.update_standby(now, |standby, context| {
-            standby.groups.retire_group(context, id);
-            standby.replicas.keep_replica(context, info, primary, replica);
+            let round_trip_periods = standby.groups.retire_group(context, id);
+            standby.replicas.keep_replica(context, info, (primary, round_trip_periods), replica);
         });
     }
 

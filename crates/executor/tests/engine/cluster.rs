@@ -21,6 +21,10 @@ struct Link {
     payloads: VecDeque<(usize, Vec<u8>)>,
     /// The part of the first payload that has arrived.
     arrived_bytes: usize,
+    /// The times at which `payloads` may start to arrive.
+    arrival_times: VecDeque<Time>,
+    /// Sent by the standby, each with its arrival time.
+    answers: VecDeque<(Time, Vec<u8>)>,
 }
 
 pub struct Cluster {
@@ -33,6 +37,8 @@ pub struct Cluster {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The bandwidth of one queue that all streams share.
     pub stream_bytes_per_step: Option<usize>,
+    /// The delay of a stream in each direction.
+    pub stream_delay: Duration,
     /// The time that each connection attempt takes.
     pub connect_delay: Duration,
     /// Each has its primary, and the time at which it is carried out.
@@ -66,6 +72,7 @@ impl Cluster {
             holds_answers: false,
             blocked_links: BTreeSet::new(),
             stream_bytes_per_step: None,
+            stream_delay: Duration::ZERO,
             connect_delay: Duration::ZERO,
             delayed_actions: Vec::new(),
             payload_count: 0,
@@ -214,6 +221,7 @@ impl Cluster {
                 self.payload_count += 1;
                 self.sent_bytes += payload.len();
                 link.payloads.push_back((self.sent_bytes, payload));
+                link.arrival_times.push_back(primary.now + self.stream_delay);
             }
             if self.stream_bytes_per_step.is_none() {
                 self.carried_bytes = self.sent_bytes;
@@ -221,7 +229,9 @@ impl Cluster {
             let is_blocked = |from, to| self.blocked_links.contains(&(from, to));
             if !standby.is_paused && !self.holds_streams && !is_blocked(link.primary, link.standby)
             {
-                while let Some((end, payload)) = link.payloads.front() {
+                while let Some((end, payload)) = link.payloads.front()
+                    && link.arrival_times[0] <= primary.now
+                {
                     let length =
                         payload.len().saturating_sub(end.saturating_sub(self.carried_bytes));
                     let byte_count = length - std::mem::replace(&mut link.arrived_bytes, length);
@@ -231,6 +241,7 @@ impl Cluster {
                         break;
                     };
                     link.arrived_bytes = 0;
+                    link.arrival_times.pop_front();
                     standby.engine.handle_client_payload(
                         link.connection,
                         &payload,
@@ -246,13 +257,15 @@ impl Cluster {
             {
                 let mut payload = Vec::new();
                 standby.engine.take_output(link.connection, standby.now, &mut payload);
-                primary.engine.handle_stream_payload(link.id, &payload, primary.now);
-                closed.extend(
-                    standby
-                        .engine
-                        .is_disconnecting(link.connection)
-                        .then_some((link.primary, link.id)),
-                );
+                if !payload.is_empty() {
+                    link.answers.push_back((primary.now + self.stream_delay, payload));
+                }
+                while let Some((_, payload)) = link.answers.pop_front_if(|it| it.0 <= primary.now) {
+                    primary.engine.handle_stream_payload(link.id, &payload, primary.now);
+                }
+                let is_closed =
+                    link.answers.is_empty() && standby.engine.is_disconnecting(link.connection);
+                closed.extend(is_closed.then_some((link.primary, link.id)));
             }
         }
         self.close_links(|link| closed.contains(&(link.primary, link.id)));
@@ -280,6 +293,8 @@ impl Cluster {
                         connection,
                         payloads: VecDeque::new(),
                         arrived_bytes: 0,
+                        arrival_times: VecDeque::new(),
+                        answers: VecDeque::new(),
                     });
                     self.executors[primary].engine.handle_stream_connected(id, now);
                 }

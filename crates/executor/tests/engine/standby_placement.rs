@@ -76,6 +76,24 @@ fn attaches_a_standby_whose_connection_takes_longer_than_the_first_timeout() {
     assert_eq!(find_standby(&cluster, assignment), Some(1));
 }
 
+#[test]
+fn attaches_and_keeps_a_standby_at_a_round_trip_beyond_the_silence_timeout() {
+    for round_trip_ms in [260, 320, 500, 900, 1500] {
+        let mut cluster = Cluster::new(2);
+        // A standby whose periods already run repeats its first acknowledgement a moment later.
+        delegate_to(&mut cluster, "resident", 1);
+        cluster.run_blocks(2);
+        cluster.advance_time(Duration::from_millis(5));
+        cluster.stream_delay = Duration::from_millis(round_trip_ms / 2);
+        let assignment = cluster.delegate("m");
+        cluster.run_blocks(40);
+        let group = cluster.get_group(assignment);
+        assert_eq!(find_standby(&cluster, assignment), Some(1), "at {round_trip_ms} ms");
+        cluster.run_blocks(40);
+        assert_eq!(cluster.get_group(assignment), group, "at {round_trip_ms} ms");
+    }
+}
+
 /// Returns the executor on which the delegation or its successor continues.
 fn drain_primary(cluster: &mut Cluster, assignment: Assignment) -> usize {
     cluster.executors[PRIMARY].engine.start_drain();

@@ -185,6 +185,23 @@ fn moves_a_group_to_any_executor_that_the_ledger_names() {
 }
 
 #[test]
+fn switches_without_a_gap_in_the_protection_at_a_round_trip_beyond_the_silence_timeout() {
+    for round_trip_ms in [320, 500, 900, 1500] {
+        let mut game = Game::start(2);
+        game.cluster.stream_delay = Duration::from_millis(round_trip_ms / 2);
+        game.cluster.reset_streams();
+        game.run_steps(50 * STEPS_PER_BLOCK);
+        game.was_unprotected = false;
+        for target in [STANDBY, PRIMARY] {
+            game.request_move(target);
+            game.run_steps(30 * STEPS_PER_BLOCK);
+            let executors = (game.get_executors(), game.was_unprotected);
+            assert_eq!(executors, ((target, Some(1 - target)), false), "at {round_trip_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn drains_to_the_executor_that_the_block_with_the_drain_names() {
     let mut game = Game::start(3);
     let standby = game.get_executors().1.unwrap();

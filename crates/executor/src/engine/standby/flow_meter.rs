@@ -42,6 +42,11 @@ impl FlowMeter {
         self.get_lag_periods().saturating_sub(self.base_periods)
     }
 
+    /// Returns `u32::MAX` until a round trip has been measured.
+    pub fn get_base_periods(&self) -> u32 {
+        self.base_periods
+    }
+
     pub fn is_congested(&self) -> bool {
         self.is_congested
     }

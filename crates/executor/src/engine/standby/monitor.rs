@@ -14,6 +14,7 @@ use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Height, Query, Time, parse_address_host};
 
 use super::StandbyContext;
+use super::stream::MAX_LAG_PERIODS;
 
 /// After this many periods without its peer, an executor may ask.
 const TIMEOUT_PERIODS: u32 = 10;
@@ -133,6 +134,8 @@ impl Isolation {
 #[derive(Default)]
 pub(super) struct PeerMonitor {
     silent_periods: u32,
+    /// What remains of the stream's first round trip, in which no input is expected.
+    uncounted_periods: u32,
     /// The longest recent delay, times `DELAY_DECAY_PERIODS`.
     scaled_delay: u32,
     /// The peer uses this one, and the rules for yielding need both to time out together.
@@ -144,6 +147,14 @@ pub(super) struct PeerMonitor {
 }
 
 impl PeerMonitor {
+    /// For a live stream that starts now.
+    pub fn from_round_trip(round_trip_periods: u32) -> Self {
+        let uncounted_periods = round_trip_periods.min(MAX_LAG_PERIODS);
+        let mut monitor = Self { uncounted_periods, ..Self::default() };
+        monitor.record_delay(round_trip_periods);
+        monitor
+    }
+
     pub fn get_silent_periods(&self) -> u32 {
         self.silent_periods
     }
@@ -163,7 +174,10 @@ impl PeerMonitor {
     }
 
     pub fn count_period(&mut self) {
-        self.silent_periods += 1;
+        match self.uncounted_periods.checked_sub(1).filter(|_| !self.has_failed) {
+            Some(period_count) => self.uncounted_periods = period_count,
+            None => self.silent_periods += 1,
+        }
         self.scaled_delay = self.scaled_delay.saturating_sub(1);
     }
 

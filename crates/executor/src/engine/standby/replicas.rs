@@ -381,12 +381,13 @@ impl Replicas {
         &mut self,
         context: &StandbyContext<'_>,
         info: GroupInfo,
-        primary: LeaseInfo,
+        (primary, round_trip_periods): (LeaseInfo, u32),
         replica: Replica,
     ) {
         let mut receiver =
             Receiver::new(info.id, info.epoch, primary, Phase::Acknowledging, context.now);
         receiver.replica = replica;
+        receiver.monitor = PeerMonitor::from_round_trip(round_trip_periods);
         receiver.connection =
             self.receivers.remove(&info.id).and_then(|reserved| reserved.connection);
         self.receivers.insert(info.id, receiver);

@@ -18,7 +18,7 @@ use crate::engine::clients::stream_buffer::StreamId;
 /// A stream with more unsent bytes is closed.
 const MAX_UNSENT_BYTES: usize = 64 * 1024 * 1024;
 /// A standby that lags this far counts as failed, although it makes progress.
-const MAX_LAG_PERIODS: u32 = 80;
+pub(super) const MAX_LAG_PERIODS: u32 = 80;
 /// A candidate that lags this far is not attached yet, because every output would wait as long.
 const MAX_ATTACH_LAG_PERIODS: u32 = 16;
 /// A commit does not wait for a receiver that is silent or lags for this long.
@@ -93,6 +93,8 @@ pub(super) struct Stream {
     request: Vec<u8>,
     /// The longest silence until the end of the copy.
     setup_timeout_periods: u32,
+    /// The time from `OpenStream` to its acknowledgement.
+    opening_periods: u32,
     pub monitor: PeerMonitor,
     pub meter: FlowMeter,
     coalescer: Coalescer,
@@ -113,6 +115,7 @@ impl Stream {
             phase: Phase::Connecting,
             request,
             setup_timeout_periods: SETUP_TIMEOUT_PERIODS,
+            opening_periods: 0,
             monitor: PeerMonitor::default(),
             meter: FlowMeter::new(),
             coalescer: Coalescer::default(),
@@ -161,6 +164,9 @@ impl Stream {
         if self.is_closed {
             return;
         }
+        if self.phase == Phase::Opening {
+            self.opening_periods = self.monitor.get_silent_periods();
+        }
         // A receiver acknowledges only in reaction to input, so any acknowledgement is progress.
         self.monitor.record_input(0, 0);
         if self.phase <= Phase::Copying {
@@ -181,11 +187,13 @@ impl Stream {
         match self.phase {
             Phase::Copying
                 if is_ready
+                    && buffer.get_acknowledged() > 0
                     && buffer.copied_count == MemberIndex::MAX
                     && self.meter.get_queue_periods() < MAX_ATTACH_LAG_PERIODS =>
             {
                 buffer.append_record(&StreamRecord::Empty);
                 self.phase = Phase::Synchronizing { position: buffer.get_position() };
+                self.monitor = PeerMonitor::from_round_trip(self.get_round_trip_periods());
                 gate.require_stream(self.id);
             }
             // Only this acknowledgement is certain to cover the programs of all members.
@@ -198,13 +206,18 @@ impl Stream {
         }
     }
 
+    /// Rounds down, since a period may end during the shortest round trip.
+    pub fn get_round_trip_periods(&self) -> u32 {
+        self.opening_periods.saturating_sub(1).min(self.meter.get_base_periods())
+    }
+
     /// Continues the log for a receiver that has kept every member from its own term.
     pub fn start_synchronized(&mut self, gate: &mut Gate) {
         gate.insert_stream(self.id);
         gate.require_stream(self.id);
         gate.find_stream(self.id).expect("it was just inserted").copied_count = MemberIndex::MAX;
-        (self.phase, self.monitor, self.min_ping_id) =
-            (Phase::Synchronized, PeerMonitor::default(), None);
+        (self.phase, self.min_ping_id) = (Phase::Synchronized, None);
+        self.monitor = PeerMonitor::from_round_trip(self.get_round_trip_periods());
         if self.is_closed {
             self.close_stream(Some(gate));
         }

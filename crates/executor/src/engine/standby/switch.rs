@@ -246,13 +246,16 @@ impl Groups {
         Some((standby.receiver.clone(), info))
     }
 
-    pub fn retire_group(&mut self, context: &mut StandbyContext<'_>, id: GroupId) {
+    /// Returns the round trip to the new primary, in periods.
+    pub fn retire_group(&mut self, context: &mut StandbyContext<'_>, id: GroupId) -> u32 {
         let Some(Group { standby: Some(stream), gate, .. }) = self.groups.remove(&id) else {
-            return;
+            return 0;
         };
+        let round_trip_periods = stream.get_round_trip_periods();
         context.channels.gates[gate.into()].primary = None;
         self.switches.retired.push((stream, id, gate));
         self.switches.request_at = Time::ZERO;
+        round_trip_periods
     }
 
     /// Makes the old primary the standby of a group that was just inserted. It has kept `members`,
