@@ -103,6 +103,11 @@ impl Core {
         self.context.environment.network.chain_id
     }
 
+    /// Returns the greatest known height.
+    pub fn get_height(&self) -> Height {
+        self.context.ledger.nodes.get_height()
+    }
+
     /// Returns the greatest known height, plus the blocks that were due since it was reported.
     pub fn estimate_height(&self, now: Time) -> Height {
         self.context.ledger.nodes.estimate_height(now)
@@ -338,6 +343,11 @@ impl Core {
 
     pub fn get_close_reason(&self, id: HandleId) -> Option<&Error> {
         self.handles.get(id)?.get_close_reason()
+    }
+
+    /// Fails with the reason if the handle has closed, or is closing.
+    pub fn check_admission(&self, id: HandleId) -> Result<()> {
+        self.handles.get(id).map_or(Ok(()), Handle::check_admission)
     }
 
     pub fn is_replay_enabled(&self, id: HandleId) -> bool {

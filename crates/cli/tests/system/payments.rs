@@ -58,6 +58,25 @@ fn late_joiner_pays_into_the_pool_once_and_is_refunded_if_declined() {
 }
 
 #[test]
+fn join_on_a_closed_handle_is_refused_before_it_pays() {
+    run_system(keep_defaults, async |system| {
+        let client = &system.client;
+        client.write(Transaction::new().add("wallet", 100)).await?;
+        let detached = client.delegate("match").keys(["pool"]).await?;
+        detached.detach();
+        let displaced = client.attach("match").slot(1).await?;
+        let _holder = client.attach("match").slot(1).await?;
+        displaced.wait_until_closed().await;
+        for (handle, expected_code) in [(detached, "invalid"), (displaced, "displaced")] {
+            let result = handle.add_keys(["seat"]).fee("wallet", "pool", 10).await;
+            assert_eq!(get_error_code(result), expected_code);
+        }
+        client.write(Transaction::new().transfer("wallet", "seat", 100)).await?;
+        Ok(())
+    });
+}
+
+#[test]
 fn join_that_a_finish_overtakes_is_refunded() {
     run_system(keep_defaults, async |system| {
         let client = &system.client;

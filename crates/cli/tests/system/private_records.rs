@@ -334,6 +334,44 @@ fn check_of_readable_covers_keys_that_a_transaction_creates() {
 }
 
 #[test]
+fn check_of_readable_lets_a_transaction_create_a_key_once_the_slot_is_closed() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let game =
+            system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
+        let game = game.await?;
+        game.issue_token(1, &create_player_options())?;
+        game.close_slots([1]).await?;
+        game.apply(Transaction::new().put("m/deck", "1")).await?;
+        Ok(())
+    });
+}
+
+#[test]
+fn check_of_readable_ignores_a_closed_slot_and_an_expired_token() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let game = start_match(&system.client, false).await?;
+        game.issue_token(1, &create_player_options())?;
+        game.issue_token(2, &create_player_options())?;
+        game.close_slots([1]).await?;
+        let error = game.add_keys(["m/late"]).await.unwrap_err();
+        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
+        let other = system.create_client("client")?.attach("match").slot(5).await?;
+        other.close_slots([2]).await?;
+        game.add_keys(["m/late"]).await?;
+
+        let mut options = create_player_options();
+        options.readable.as_mut().unwrap().keys.push("m/late".into());
+        game.issue_token(3, &TokenOptions { validity: Duration::from_millis(400), ..options })?;
+        let expiry_height = system.client.get_height().await? + 15;
+        while system.client.get_height().await? < expiry_height {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        game.add_keys(["m/later"]).await?;
+        Ok(())
+    });
+}
+
+#[test]
 fn model_of_private_records_is_private() {
     let configure = |options: &mut _| {
         add_rival(options);

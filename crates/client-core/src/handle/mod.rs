@@ -280,7 +280,7 @@ impl Handle {
         if let Phase::Closed(reason) = &self.phase { Some(reason) } else { None }
     }
 
-    fn check_admission(&self) -> Result<()> {
+    pub fn check_admission(&self) -> Result<()> {
         match self.get_close_reason().or(self.admission.get_close_reason()) {
             Some(reason) => Err(reason.clone()),
             None if matches!(self.admission, Admission::Draining) => Err(create_release_error()),

@@ -62,13 +62,17 @@ impl Client {
 
     pub(crate) fn sign_token(&self, access: Access, validity: Duration) -> Result<String> {
         let key = self.get_key()?;
-        let (chain_id, height) =
-            self.driver.update_core(|core, now| (core.get_chain_id(), core.estimate_height(now)));
-        let valid_until_height = height.saturating_add(count_blocks(validity));
+        let chain_id = self.driver.update_core(|core, _| core.get_chain_id());
+        let valid_until_height = self.estimate_height_after(validity);
         let token = Token { chain_id, signer: key.get_public_key(), valid_until_height, access };
         let encoding = token.sign(&key);
         check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
         Ok(format_token(&encoding))
+    }
+
+    pub(crate) fn estimate_height_after(&self, duration: Duration) -> Height {
+        let height = self.driver.update_core(|core, now| core.estimate_height(now));
+        height.saturating_add(count_blocks(duration))
     }
 
     /// Returns a client that shares these connections and has this [`RequestOptions::timeout`].

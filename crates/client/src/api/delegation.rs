@@ -280,9 +280,13 @@ impl Delegation {
         }
         let mut scope = options.to_scope()?;
         scope.may_report = self.registration.allows_player_reports;
-        self.use_readable_check(|check, keys| check.add_token(slot, options, keys))?;
-        let origin = self.get_placement().assignment.origin;
-        self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)
+        let (client, origin) = (self.get_client(), self.get_placement().assignment.origin);
+        let token = client.sign_token(Access::Writer { origin, slot, scope }, options.validity)?;
+        let valid_until_height = client.estimate_height_after(options.validity);
+        self.use_readable_check(|check, keys| {
+            check.add_token((slot, valid_until_height), options, keys)
+        })?;
+        Ok(token)
     }
 
     /// Signs a token with which [`Client::join`] reads and subscribes to the applied state.
@@ -300,7 +304,11 @@ impl Delegation {
             Ok::<u64, protocol::Error>(bits | 1 << slot)
         })?;
         let body = Body::CloseSlots { delegation: self.get_number(), slots };
-        self.get_client().submit_for_one(body).await
+        self.get_client().submit_for_one(body).await?;
+        self.use_readable_check(|check, _| {
+            check.remove_invalid_tokens(protocol::Height::ZERO, slots);
+            Ok(())
+        })
     }
 
     fn track_transaction(
@@ -380,9 +388,15 @@ impl Delegation {
         let origin = self.registration.origin.expect("an opened handle has an origin");
         let mut checks = self.driver.lock_readable_checks();
         self.driver.update_core(|core, _| {
-            let keys = core.get_key_table(self.id);
-            keys.map_or(Ok(()), |keys| action(checks.get_check(origin), keys))
+            let Some(keys) = core.get_key_table(self.id) else { return Ok(()) };
+            let check = checks.get_check(origin);
+            check.remove_invalid_tokens(core.get_height(), 0);
+            action(check, keys)
         })
+    }
+
+    pub(super) fn check_admission(&self) -> Result<()> {
+        self.driver.update_core(|core, _| core.check_admission(self.id))
     }
 
     pub(super) fn get_client(&self) -> &Client {

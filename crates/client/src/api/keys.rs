@@ -144,7 +144,9 @@ impl AdditionBuilder {
         let Self { delegation: handle, keys, terms, request_id } = self;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
             terms.encode(&keys?, &KeyList::default())?;
-        handle.use_readable_check(|check, (_, private)| check.check_added_keys(&keys, private))?;
+        check_readable(&handle, &keys).await?;
+        // A closed handle could not read the keys. After a final end the ledger only repeats a result.
+        handle.check_admission().or_else(|it| if is_final_end(&it) { Ok(()) } else { Err(it) })?;
         let (delegation, added_keys) = (handle.get_number(), keys.clone());
         let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };
         let submitted = handle.get_client().submit(Body::AddKeys(request)).await?;
@@ -225,6 +227,27 @@ async fn wait_for_addition(
         client.driver.sleep_until(client.driver.read_clock() + delay).await;
         delay = MAX_POLL_DELAY.min(delay * 2);
     }
+}
+
+/// Only the ledger knows whether a token has expired, or whether any process has closed its slot.
+async fn check_readable(handle: &Delegation, keys: &KeyList) -> Result<()> {
+    if handle
+        .use_readable_check(|check, (_, private)| check.check_added_keys(keys, private))
+        .is_ok()
+    {
+        return Ok(());
+    }
+    let query = Query::DelegationByOrigin(handle.get_placement().assignment.origin);
+    let (height, Answer::Delegations(found)) =
+        handle.get_client().query(query, ReadOptions::default()).await?
+    else {
+        return Err(Error::unexpected_response());
+    };
+    let closed_slots = found.iter().flatten().next().map_or(0, |info| info.terms.closed_slots);
+    handle.use_readable_check(|check, (_, private)| {
+        check.remove_invalid_tokens(height, closed_slots);
+        check.check_added_keys(keys, private)
+    })
 }
 
 fn is_final_end(error: &Error) -> bool {

@@ -5,8 +5,8 @@
 
 use leasehold_client_core::SortedMap;
 use leasehold_protocol::{
-    DelegationNumber, KeyList, KeyPreamble, KeySet, KeyTable, Operation, SlotIndex, TokenOptions,
-    decode_operations,
+    DelegationNumber, Height, KeyList, KeyPreamble, KeySet, KeyTable, Operation, SlotIndex,
+    TokenOptions, decode_operations,
 };
 
 use crate::Result;
@@ -18,8 +18,9 @@ pub(crate) struct ReadableChecks(SortedMap<DelegationNumber, Box<ReadableCheck>>
 #[derive(Default)]
 pub(super) struct ReadableCheck {
     handle_count: usize,
-    /// For each slot, the [`TokenOptions::get_checked_readable`] of its latest token.
-    readable_sets: Vec<(SlotIndex, KeySet)>,
+    /// For each slot, the last valid height and the [`TokenOptions::get_checked_readable`] of its
+    /// latest token.
+    readable_sets: Vec<(SlotIndex, Height, KeySet)>,
     /// The keys after the last addition.
     pub added_table: Option<KeyTable>,
 }
@@ -46,16 +47,25 @@ impl ReadableCheck {
     /// `table` is that of the issuing handle's last snapshot.
     pub fn add_token(
         &mut self,
-        slot: SlotIndex,
+        (slot, valid_until_height): (SlotIndex, Height),
         options: &TokenOptions,
         (table, private_prefixes): (&KeyTable, &KeyList),
     ) -> Result<()> {
         let added_table = self.added_table.as_ref();
         let newer = added_table.filter(|it| it.get_addition_count() > table.get_addition_count());
         options.check_hidden_keys(newer.unwrap_or(table), private_prefixes)?;
-        self.readable_sets.retain(|&(other, _)| other != slot);
-        self.readable_sets.extend(options.get_checked_readable().map(|set| (slot, set.clone())));
+        self.readable_sets.retain(|&(other, ..)| other != slot);
+        self.readable_sets.extend(
+            options.get_checked_readable().map(|set| (slot, valid_until_height, set.clone())),
+        );
         Ok(())
+    }
+
+    /// `closed_slots` has a bit for each slot.
+    pub fn remove_invalid_tokens(&mut self, height: Height, closed_slots: u64) {
+        self.readable_sets.retain(|&(slot, valid_until_height, _)| {
+            height <= valid_until_height && closed_slots & 1 << slot == 0
+        });
     }
 
     pub fn check_added_keys(&self, keys: &KeyList, private_prefixes: &KeyList) -> Result<()> {
@@ -89,6 +99,6 @@ impl ReadableCheck {
 
     fn check_key(&self, key: &str, private_prefixes: &KeyList) -> Result<()> {
         let mut sets = self.readable_sets.iter();
-        Ok(sets.try_for_each(|(_, set)| set.check_hidden_key(key, private_prefixes))?)
+        Ok(sets.try_for_each(|(.., set)| set.check_hidden_key(key, private_prefixes))?)
     }
 }
