@@ -80,6 +80,19 @@ fn committed_join_has_a_definite_result_beside_a_finish() {
     });
 }
 
+#[test]
+fn repeated_join_gets_already_added_before_the_release_of_its_key_commits() {
+    run_system(keep_defaults, async |system| {
+        let game = system.client.delegate("match").keys(["ann"]).await?;
+        for key in ["bob", "cy", "dan"] {
+            game.add_keys([key]).request_id(key).await?;
+            game.apply(Transaction::new().release(key)).await?;
+            assert_eq!(get_error_code(game.add_keys([key]).request_id(key).await), "already_added");
+        }
+        Ok(())
+    });
+}
+
 /// Applies a subscriber's updates until its state equals the executor's.
 async fn follow_updates(
     events: &mut EventStream,
