@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use leasehold_executor::engine::EngineConfig;
+use leasehold_protocol::wire::{ExecutorRequest, FenceCondition, Open};
 use leasehold_protocol::*;
 
 use crate::client::*;
@@ -132,8 +133,8 @@ fn drains_past_a_cordoned_standby_that_is_alone_in_the_region() {
     assert_eq!(drain_primary(&mut cluster, assignment), 2);
 }
 
-#[test]
-fn continues_the_checkpoint_interval_across_a_switch() {
+/// Returns a delegation with an interval of 30 s, whose transaction of `value` is 22 s old.
+fn start_uncommitted_match(value: &[u8]) -> (Cluster, Assignment) {
     let mut cluster = Cluster::new(2);
     let placement = Placement { executor: Some("executor-1".to_owned()), ..Placement::default() };
     let request = Delegate { has_standby: true, placement, ..create_delegate("m", 1) };
@@ -141,8 +142,29 @@ fn continues_the_checkpoint_interval_across_a_switch() {
     let Effect::Delegated { assignment, .. } = cluster.submit(body) else { panic!() };
     cluster.run_blocks(2);
     let mut writer = cluster.open_channel(PRIMARY, create_open(assignment)).unwrap().0;
-    cluster.apply_put(PRIMARY, &mut writer, b"due");
+    cluster.apply_put(PRIMARY, &mut writer, value);
     cluster.run_blocks(55);
+    (cluster, assignment)
+}
+
+#[test]
+fn continues_the_checkpoint_interval_across_a_fence_and_a_switch() {
+    let value = crate::checkpoints::create_value(0, 2000);
+    let (mut cluster, assignment) = start_uncommitted_match(&value);
+    let open = Open { writer: Some(create_claim(2, 1)), ..create_open(assignment) };
+    let fence = FenceCondition { needs_vacancy: false, holder_tag: 1 };
+    let request = ExecutorRequest::from_open(open.into(), fence);
+    cluster.executors[PRIMARY].send_on_new_connection(request);
+    cluster.run_blocks(2);
+    let info = cluster.executors[PRIMARY].get_info(assignment);
+    assert_eq!((info.committed_sequence, info.slots[0].rank.epoch), (Sequence(0), 1));
+    assert_eq!(drain_primary(&mut cluster, assignment), 1);
+    assert_eq!(cluster.read_value(), Some(value));
+}
+
+#[test]
+fn continues_the_checkpoint_interval_across_a_switch() {
+    let (mut cluster, assignment) = start_uncommitted_match(b"due");
     assert_eq!(drain_primary(&mut cluster, assignment), 1);
     assert_eq!(cluster.read_value().unwrap(), b"due");
 }

@@ -10,8 +10,8 @@ use leasehold_machine::{
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES, count_blocks};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, Budget, DelegationNumber, Ending, Error, Grant, Height,
-    KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, Terms, Time,
-    check_credits, check_limit, count_grant_bytes, iterate_credits,
+    KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, SlotState, Terms,
+    Time, check_credits, check_limit, count_grant_bytes, iterate_credits,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -55,6 +55,12 @@ const TRANSACTION_WORK: u64 = 256;
 
 fn count_move_bytes(delegation: &Delegation) -> u64 {
     count_grant_bytes(delegation.machine.get_keys().get_keys(), delegation.get_value_bytes()).into()
+}
+
+/// Whether the last checkpoint of delegation `number` had only a fence of `slot`. Any other one
+/// includes the epoch of the slot's holder.
+fn is_fenced_alone(slot: &SlotState, number: DelegationNumber) -> bool {
+    slot.rank.delegation == number && slot.rank.epoch as usize >= slot.epoch_starts.len()
 }
 
 impl Delegations {
@@ -180,6 +186,10 @@ impl Delegations {
                 || changes.addition_count > grant.keys.get_addition_count())
         {
             self.schedule.request_unlock(index, now);
+        }
+        // A fence alone commits no transaction, so `insert_promoted` has underestimated their age.
+        if grant.slots.iter().any(|slot| is_fenced_alone(slot, grant.assignment.number)) {
+            self.schedule.request_explicit(index, now);
         }
         let usage = delegation.get_usage();
         delegation.committed.install_base(grant, &delegation.machine);
