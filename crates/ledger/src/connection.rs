@@ -235,6 +235,9 @@ impl<T: Transport> Connection<T> {
             LedgerRequest::Operate { id, key, proof, operation } => {
                 self.operation = Some(OperationRequest { id, key, proof, operation });
             }
+            LedgerRequest::SetSegmentLimit { is_enabled } if self.session.is_executor() => {
+                self.transport.set_segment_limit(is_enabled);
+            }
             request => self.session.handle_request(request, byte_count),
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! What carries the binary protocol's payloads: frames on TCP here, and WebSocket in `http`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +20,8 @@ pub(crate) trait Transport: Send {
     fn write_payload(&mut self, payload: Bytes) -> impl Future<Output = Result<(), Closed>> + Send;
     /// Replaces `WRITE_TIMEOUT`. A WebSocket, which no operator's command uses, keeps it.
     fn set_write_timeout(&mut self, _timeout: Duration) {}
+    /// As [`Stream::set_segment_limit`]. Only executors need it, and they do not use WebSocket.
+    fn set_segment_limit(&mut self, _is_enabled: bool) {}
 }
 
 impl Transport for FrameReader<Stream> {
@@ -39,5 +42,9 @@ impl Transport for FrameReader<Stream> {
 
     fn set_write_timeout(&mut self, timeout: Duration) {
         self.get_mut().set_write_timeout(timeout);
+    }
+
+    fn set_segment_limit(&mut self, is_enabled: bool) {
+        self.get_mut().set_segment_limit(Arc::new(is_enabled.into()));
     }
 }

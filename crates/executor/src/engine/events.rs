@@ -58,7 +58,7 @@ impl Engine {
                 if self.voters.handle_status(node, &status, now) {
                     self.lease.registration.retry_now();
                     self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
-                    self.programs.modules.restart_read();
+                    self.programs.modules.restart_read(&mut self.voters, now);
                     self.delegations.schedule.request_demand_report();
                     self.checkpointer.model_reader.forget_request();
                     self.update_standby(now, |standby, _| standby.request_resubmission());
@@ -316,7 +316,7 @@ impl Engine {
         self.channels.complete_block(&mut self.delegations, height);
         self.update_standby(now, Standby::complete_block);
         self.programs.complete_block(now);
-        self.voters.loader.retry_failed_loads();
+        self.voters.loader.complete_block();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {
             self.request_moves();
@@ -333,6 +333,7 @@ impl Engine {
             self.revoke_lost_members(height, now);
             self.revoke_unreachable(now);
             self.end_stalled_delegations(now);
+            self.end_stalled_loads(height, now);
         }
     }
 

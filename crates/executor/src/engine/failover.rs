@@ -3,13 +3,9 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::limits::ITEMS_PER_WRITE;
 use leasehold_protocol::wire::{CloseReason, RequestId};
-use leasehold_protocol::{
-    Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time, UnreachableRevoke,
-};
+use leasehold_protocol::{Error, GroupId, GroupInfo, GroupReport, Height, PromotedMember, Time};
 
-use super::revokes::send_revoke;
 use super::standby::{Replica, Standby, StandbyContext, Succession};
 use super::{ConnectionId, Engine, StreamAction, StreamId};
 
@@ -265,22 +261,12 @@ impl Engine {
 
     /// Follows each block.
     pub(super) fn revoke_lost_members(&mut self, height: Height, now: Time) {
-        let Some(lease) = self.lease.get_id() else { return };
         if self.standby.groups.lost.is_revoke_overdue(height) {
             tracing::error!("cannot revoke a delegation without a replica; giving up the lease");
             return self.abandon_lease(now);
         }
         let numbers = self.standby.groups.lost.list_due_revokes();
-        let max_length =
-            self.delegations.get_budget().max_delegations_per_write.min(ITEMS_PER_WRITE);
-        for numbers in numbers.chunks(max_length as usize) {
-            // A promotion names the owners only as a set. A revoke for another one uses no budget.
-            for &owner in self.delegations.write_prefixes.keys() {
-                let revoke =
-                    UnreachableRevoke { lease, owner, height, numbers: Some(numbers.into()) };
-                send_revoke(&self.config, &mut self.voters, revoke);
-            }
-        }
+        self.revoke_unserved(&numbers, height);
     }
 
     /// The clients of `member_count` delegations are paused until they have opened them here. Loading

@@ -43,7 +43,11 @@ impl Engine {
         number: DelegationNumber,
         additions: AdditionNotice,
     ) {
-        if self.delegations.find_index(number).is_some() || self.voters.loader.is_loading(number) {
+        // A revoke may have cancelled the read of an earlier addition.
+        let is_unrevoked = |index| !self.delegations.schedule.is_revoked(index);
+        if self.delegations.find_index(number).is_some_and(is_unrevoked)
+            || self.voters.loader.is_loading(number)
+        {
             self.voters.loader.add_addition(height, number, additions);
         }
     }

@@ -5,6 +5,7 @@
 //! | No writer reaches it | `UnreachableReports` |
 //! | Its checkpoints do not reach the ledger | `UploadMonitor` |
 //! | The ledger refuses its checkpoints | `RefusalMonitor` |
+//! | Its grant or an addition does not arrive | `DownloadMonitor` |
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,12 +13,14 @@ use std::time::Duration;
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, DelegationNumber, PrincipalId, Time, Transaction, UnreachableRevoke,
+    Body, DelegationNumber, Height, PrincipalId, Time, Transaction, UnreachableRevoke,
     WRITER_SILENCE_TIMEOUT,
 };
 
+use super::checkpoints::upload::MAX_STALL_BLOCKS;
 use super::ledger::voters::Voters;
 use super::state::delegations::DelegationIndex;
+use super::unreachable::REVOKE_RETRY_BLOCKS;
 use super::{Engine, EngineConfig};
 
 /// Covers any round trip at which a lease can be renewed.
@@ -26,6 +29,8 @@ const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
 /// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
+/// A promoted delegation is served while its base loads, and a revoke would revert its transactions.
+const BASE_STALL_BLOCKS: u64 = 36;
 
 impl Engine {
     pub(super) fn revoke_unreachable(&mut self, now: Time) {
@@ -66,6 +71,54 @@ impl Engine {
         }
         let cause = "the checkpoints of these delegations do not reach the ledger";
         self.send_revokes(indexes, cause, false, now);
+    }
+
+    /// Follows the block at `height`. Ends the delegations whose state does not arrive.
+    pub(super) fn end_stalled_loads(&mut self, height: Height, now: Time) {
+        if height < self.voters.loader.revoke_height {
+            return;
+        }
+        let (mut indexes, mut unserved) = (Vec::new(), Vec::new());
+        for (number, block_count) in self.voters.loader.list_stalled_loads() {
+            if block_count > MAX_STALL_BLOCKS {
+                tracing::error!("a delegation neither loads nor ends; giving up the lease");
+                return self.abandon_lease(now);
+            }
+            match self.delegations.find_index(number) {
+                None => unserved.push(number),
+                Some(index) if !self.voters.loader.is_loading_grant(number) => indexes.push(index),
+                Some(index) if block_count >= BASE_STALL_BLOCKS => {
+                    // Its standby may be able to commit it before the revoke's deadline.
+                    self.request_handover(index, now);
+                    indexes.push(index);
+                }
+                Some(_) => {}
+            }
+        }
+        if !indexes.is_empty() || !unserved.is_empty() {
+            self.voters.loader.revoke_height = height + REVOKE_RETRY_BLOCKS;
+        }
+        let cause = "the state of these delegations does not arrive from the ledger";
+        if !unserved.is_empty() {
+            tracing::warn!(numbers = ?unserved, "{cause}; revoking them");
+        }
+        self.revoke_unserved(&unserved, height);
+        self.send_revokes(indexes, cause, false, now);
+    }
+
+    /// Revokes delegations that are not in the table, and that started at or before `height`.
+    pub(super) fn revoke_unserved(&mut self, numbers: &[DelegationNumber], height: Height) {
+        let Some(lease) = self.lease.get_id() else { return };
+        let max_length =
+            self.delegations.get_budget().max_delegations_per_write.min(ITEMS_PER_WRITE);
+        for numbers in numbers.chunks(max_length as usize) {
+            // The feed names the owners only as a set. A revoke for another one uses no budget.
+            for &owner in self.delegations.write_prefixes.keys() {
+                let revoke =
+                    UnreachableRevoke { lease, owner, height, numbers: Some(numbers.into()) };
+                send_revoke(&self.config, &mut self.voters, revoke);
+            }
+        }
     }
 
     /// Asks the delegation's standby, which has its uncommitted transactions, to take its group
@@ -116,7 +169,7 @@ impl Engine {
     }
 }
 
-pub(super) fn send_revoke(config: &EngineConfig, voters: &mut Voters, revoke: UnreachableRevoke) {
+fn send_revoke(config: &EngineConfig, voters: &mut Voters, revoke: UnreachableRevoke) {
     let transaction = Transaction {
         chain_id: config.chain_id,
         signer: config.key.get_public_key(),

@@ -262,7 +262,8 @@ impl Fixture {
     }
 
     fn respond(&mut self, mut node: NodeIndex, response: LedgerResponse) {
-        if encode_value(&response).len() > self.max_message_bytes[1] {
+        let byte_count = encode_value(&response).len();
+        if byte_count > self.max_message_bytes[1] || !self.link.send_response(node, byte_count) {
             return;
         }
         if self.cut_voters.contains(&node) {
@@ -306,6 +307,10 @@ impl Fixture {
                 }
             }
         }
+        self.send_feed_blocks();
+    }
+
+    fn send_feed_blocks(&mut self) {
         while !self.is_partitioned
             && !self.drops_responses
             && !self.holds_feed
@@ -365,9 +370,17 @@ impl Fixture {
                 create_key(2).get_public_key().verify_digest(&digest, &proof).unwrap();
                 self.feed = Some((node, id, lease, after_height));
                 self.transfers = Transfers::default();
+                // As on a voter, these precede the answer that may block the connection.
+                if self.link.max_response_bytes.is_some() {
+                    self.send_feed_blocks();
+                }
                 return;
             }
             LedgerRequest::Authenticate(_) => return,
+            LedgerRequest::SetSegmentLimit { is_enabled } => {
+                self.link.segment_limits.insert(node, is_enabled);
+                return;
+            }
             LedgerRequest::CommitPart { id, bytes } => {
                 self.transfers.add_commit_part(id, &bytes);
                 LedgerResponse::Received { id }

@@ -1,6 +1,6 @@
 //! A model of the path from an executor to the voters, which all its connections share.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use leasehold_protocol::wire::{LedgerRequest, encode_value};
@@ -19,6 +19,11 @@ pub struct Link {
     pub intact_voters: Vec<NodeIndex>,
     /// The length of the bottleneck's queue. Closing a connection discards only what is behind it.
     pub queue_time: Option<Duration>,
+    /// A larger response is lost, and blocks its connection as in TCP.
+    pub max_response_bytes: Option<usize>,
+    /// With `carries_small_packets`, `max_response_bytes` does not apply to these voters.
+    pub segment_limits: BTreeMap<NodeIndex, bool>,
+    blocked_responders: BTreeSet<NodeIndex>,
     blocked_voters: BTreeSet<NodeIndex>,
     idle_time: Time,
     requests: VecDeque<(Time, NodeIndex, LedgerRequest)>,
@@ -46,7 +51,19 @@ impl Link {
         }
     }
 
+    /// Returns whether a response of `byte_count` bytes arrives.
+    pub fn send_response(&mut self, node: NodeIndex, byte_count: usize) -> bool {
+        if self.max_response_bytes.is_some_and(|max_bytes| byte_count > max_bytes)
+            && !(self.carries_small_packets && self.segment_limits.get(&node) == Some(&true))
+        {
+            self.blocked_responders.insert(node);
+        }
+        !self.blocked_responders.contains(&node)
+    }
+
     pub fn reset_connection(&mut self, node: NodeIndex, now: Time) {
+        self.blocked_responders.remove(&node);
+        self.segment_limits.remove(&node);
         self.blocked_voters.remove(&node);
         let request_count = self.requests.len();
         self.requests.retain(|(_, other, _)| *other != node);

@@ -11,7 +11,7 @@ use crate::client::*;
 use crate::fixture::*;
 
 /// 14.8 s.
-const MAX_LOCKED_BLOCKS: u64 = 37;
+pub const MAX_LOCKED_BLOCKS: u64 = 37;
 const RECORD_COUNT: usize = 8;
 
 pub struct Match {

@@ -107,6 +107,8 @@ impl Session {
                 }));
                 return;
             }
+            // It concerns only the connection's driver.
+            LedgerRequest::SetSegmentLimit { .. } => return,
             LedgerRequest::Operate { id, .. } => {
                 (id, Err(Error::Invalid("only a connection's driver serves operations".to_owned())))
             }

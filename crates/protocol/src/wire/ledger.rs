@@ -95,6 +95,11 @@ pub enum LedgerRequest {
         slot: crate::ModelSlot,
         offset: u32,
     },
+    /// Sets whether the node sends on this connection in packets that every path carries. Has no
+    /// answer, and no effect unless the connection follows a lease.
+    SetSegmentLimit {
+        is_enabled: bool,
+    },
 }
 
 /// What an administrator asks of one node, outside the chain.

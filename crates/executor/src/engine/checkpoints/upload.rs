@@ -8,13 +8,11 @@ use std::collections::BTreeMap;
 use leasehold_protocol::DelegationNumber;
 use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 
+use crate::engine::ledger::download_monitor::STALL_BLOCKS;
 use crate::engine::unreachable::REVOKE_RETRY_BLOCKS;
 
-/// With the revoke's 15 blocks, the records are writable within 15 s. The wait for a credit does not
-/// count, because that is the ledger's overload.
-const STALL_BLOCKS: u64 = 12;
 /// A revoke has had twice its longest deadline.
-const MAX_STALL_BLOCKS: u64 = STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
+pub(in crate::engine) const MAX_STALL_BLOCKS: u64 = STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
 /// An expiry during the upload shows that the validity was too short. One after it is more often a
 /// loss, whose first retry should be as quick.
 const INCOMPLETE_EXPIRY_WEIGHT: u32 = 3;
@@ -22,7 +20,8 @@ const MAX_VALIDITY_DOUBLINGS: u32 = 6;
 
 /// What has happened since the ledger last answered a delegation's checkpoint.
 struct Losses {
-    /// The blocks that its commits have missed since the link last made progress with one.
+    /// The blocks that its commits have missed since the link last made progress with one. The
+    /// wait for a credit does not count, because that is the ledger's overload.
     stalled_blocks: u64,
     expiry_weight: u32,
 }

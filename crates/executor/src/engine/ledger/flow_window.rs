@@ -28,6 +28,16 @@ const SMALL_BACKLOG_TIMEOUT: Duration = Duration::from_millis(2400);
 const MAX_UNFRAGMENTED_BYTES: usize = 512;
 /// No lease survives a longer round trip, so such a measurement is a retransmission or a pause.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(2500);
+/// A path that drops large packets passes the first parts on each connection, while the window is small.
+const MIN_PROGRESS_BYTES: usize = 8 * 1024;
+/// A larger transfer has at least one full-size packet, so its arrival is progress at once.
+const MAX_PACKET_BYTES: usize = 1500;
+
+/// Whether the arrival of `byte_count` bytes, which makes `connection_bytes` on their connection,
+/// shows that the path carries bulk data.
+pub(super) fn is_transfer_progress(byte_count: usize, connection_bytes: usize) -> bool {
+    connection_bytes >= MIN_PROGRESS_BYTES || byte_count > MAX_PACKET_BYTES
+}
 
 struct Transfer {
     id: RequestId,
@@ -87,7 +97,12 @@ impl FlowWindow {
 
     /// Whether a transfer has been unanswered for far longer than the target delay.
     pub fn is_late(&self, now: Time) -> bool {
-        let timeout = self.round_trip + BACKLOG_TIMEOUT / 2;
+        self.is_delayed_by(BACKLOG_TIMEOUT / 2, now)
+    }
+
+    /// Whether a transfer has been unanswered for a round trip and `delay`.
+    pub fn is_delayed_by(&self, delay: Duration, now: Time) -> bool {
+        let timeout = self.round_trip + delay;
         self.transfers.front().is_some_and(|oldest| now >= oldest.send_time + timeout)
     }
 
@@ -102,6 +117,11 @@ impl FlowWindow {
 
     pub fn get_round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// Applies until the next answer, which may be the first on a path that long.
+    pub fn raise_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = self.round_trip.max(round_trip);
     }
 
     pub fn is_unanswered(&self, id: RequestId) -> bool {

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::{INITIAL_INTAKE_BYTES, MAX_GRANT_READ_BYTES};
+use leasehold_protocol::limits::{BLOCK_TIME, INITIAL_INTAKE_BYTES, MAX_GRANT_READ_BYTES};
 use leasehold_protocol::wire::{RequestId, decode_value};
 use leasehold_protocol::{
     AdditionGrant, AdditionNotice, DelegationNumber, Error, Grant, GrantNotice, GrantRange, Height,
     Terms, Time,
 };
 
+use super::download_monitor::{DownloadMark, DownloadMonitor, STALL_BLOCKS};
 use super::flow_window::FlowWindow;
 
 /// A credit that is delayed by this much still reaches the executor before its deadline.
@@ -47,6 +48,8 @@ struct Read {
 struct Load {
     is_revoked: bool,
     height: Height,
+    /// When it started, or last completed a read.
+    start: DownloadMark,
     /// That of the grant, with the feed's events since. `None` once only additions remain.
     notice: Option<GrantNotice>,
     announced: AdditionNotice,
@@ -59,10 +62,15 @@ struct Load {
 }
 
 impl Load {
-    fn new(height: Height, notice: Option<GrantNotice>, announced: AdditionNotice) -> Self {
+    fn new(
+        (height, start): (Height, DownloadMark),
+        notice: Option<GrantNotice>,
+        announced: AdditionNotice,
+    ) -> Self {
         Self {
             is_revoked: false,
             height,
+            start,
             notice,
             announced,
             requested_count: notice.is_none().then(|| announced.count - 1),
@@ -113,6 +121,7 @@ pub(in crate::engine) struct Loaded {
 /// Lives as long as one lease.
 pub(in crate::engine) struct Loader {
     window: FlowWindow,
+    pub monitor: DownloadMonitor,
     loads: BTreeMap<DelegationNumber, Load>,
     reads: BTreeMap<ReadId, Read>,
     /// The reads that have ranges left to request.
@@ -129,12 +138,15 @@ pub(in crate::engine) struct Loader {
     intake_limit: u64,
     /// Nothing is requested while this is set.
     pub resume_at: Option<Time>,
+    /// No stalled load is revoked before this height, because earlier revokes may be on their way.
+    pub revoke_height: Height,
 }
 
 impl Default for Loader {
     fn default() -> Self {
         Self {
             window: FlowWindow::new(TARGET_DELAY),
+            monitor: DownloadMonitor::default(),
             loads: BTreeMap::new(),
             reads: BTreeMap::new(),
             queue: BTreeSet::new(),
@@ -145,6 +157,7 @@ impl Default for Loader {
             loaded_bytes: 0,
             intake_limit: INITIAL_INTAKE_BYTES,
             resume_at: None,
+            revoke_height: Height::ZERO,
         }
     }
 }
@@ -158,9 +171,24 @@ impl Loader {
         self.loads.contains_key(&number)
     }
 
+    pub fn is_loading_grant(&self, number: DelegationNumber) -> bool {
+        self.loads.get(&number).is_some_and(|load| load.notice.is_some())
+    }
+
     /// Returns the notices of the grants that are being read.
     pub fn iterate_grants(&self) -> impl Iterator<Item = &GrantNotice> {
         self.loads.values().filter_map(|load| load.notice.as_ref())
+    }
+
+    /// Returns the unrevoked delegations whose load has stalled, with the blocks since its progress.
+    pub fn list_stalled_loads(&self) -> Vec<(DelegationNumber, u64)> {
+        if !self.monitor.has_repeated_failures() {
+            return Vec::new();
+        }
+        (self.loads.iter().filter(|(_, load)| !load.is_revoked))
+            .map(|(&number, load)| (number, self.monitor.count_stalled_blocks(load.start)))
+            .filter(|&(_, block_count)| block_count >= STALL_BLOCKS)
+            .collect()
     }
 
     pub fn has_completed_loads(&self) -> bool {
@@ -179,7 +207,8 @@ impl Loader {
     pub fn add_grant(&mut self, height: Height, notice: GrantNotice) {
         let GrantNotice { number, byte_count, additions, .. } = notice;
         self.cancel_load(number);
-        self.loads.insert(number, Load::new(height, Some(notice), additions));
+        let start = (height, self.monitor.get_mark());
+        self.loads.insert(number, Load::new(start, Some(notice), additions));
         self.start_read(QueueKey { is_unrevoked: true, height, byte_count, id: (number, 0) });
         self.granted_bytes += u64::from(byte_count);
     }
@@ -214,7 +243,8 @@ impl Loader {
         number: DelegationNumber,
         announced: AdditionNotice,
     ) {
-        let load = self.loads.entry(number).or_insert_with(|| Load::new(height, None, announced));
+        let start = (height, self.monitor.get_mark());
+        let load = self.loads.entry(number).or_insert_with(|| Load::new(start, None, announced));
         load.announced = announced;
         if load.notice.is_none() {
             load.height = height;
@@ -229,6 +259,10 @@ impl Loader {
 
     pub fn mark_revoked(&mut self, number: DelegationNumber) {
         let Some(load) = self.loads.get_mut(&number) else { return };
+        // The final checkpoint needs no addition, and this one may be blocking the connection.
+        if load.notice.is_none() && self.monitor.count_stalled_blocks(load.start) > 0 {
+            return self.cancel_load(number);
+        }
         load.is_revoked = true;
         self.raise_priority(number);
     }
@@ -252,15 +286,30 @@ impl Loader {
     }
 
     /// Requests the unanswered ranges again, because the voter or the connection has changed.
-    /// Every voter has the same encoding, so what has arrived is kept.
-    pub fn reset(&mut self, now: Time) {
+    /// Every voter has the same encoding, so what has arrived is kept. Returns whether a request
+    /// had timed out, and not for the first time since the last progress.
+    pub fn reset(&mut self, now: Time) -> bool {
+        let is_timeout = self.window.is_delayed_by(BLOCK_TIME, now);
+        if is_timeout {
+            self.monitor.record_failure();
+        }
+        self.monitor.reset_connection();
         self.window.reset(now);
         let unanswered = self.requests.drain(..).flat_map(|(_, ranges)| ranges);
         self.failed.extend(unanswered.map(|range| (range.number, range.addition)));
         self.retry_failed_loads();
+        is_timeout && self.monitor.has_repeated_failures()
     }
 
-    pub fn retry_failed_loads(&mut self) {
+    pub fn complete_block(&mut self) {
+        self.monitor.record_block();
+        if !self.failed.is_empty() {
+            self.monitor.record_failure();
+        }
+        self.retry_failed_loads();
+    }
+
+    fn retry_failed_loads(&mut self) {
         for id in self.failed.drain(..) {
             if let Some(read) = self.reads.get_mut(&id) {
                 read.next_offset = read.received.len() as u32;
@@ -270,7 +319,13 @@ impl Loader {
     }
 
     /// Returns the ranges of request `id`, or `None` if there is nothing to request now.
-    pub fn poll_request(&mut self, id: RequestId, now: Time) -> Option<Vec<GrantRange>> {
+    /// `round_trip` is that of the renewals, which is known also while nothing is loaded.
+    pub fn poll_request(
+        &mut self,
+        id: RequestId,
+        round_trip: Duration,
+        now: Time,
+    ) -> Option<Vec<GrantRange>> {
         if self.resume_at.is_some() {
             return None;
         }
@@ -294,6 +349,7 @@ impl Loader {
             ranges.push(GrantRange { number, addition, start, end: read.next_offset });
         }
         ranges.first()?;
+        self.window.raise_round_trip(round_trip);
         self.window.record_transfer(id, byte_count as usize, now);
         self.requests.push_back((id, ranges.clone()));
         Some(ranges)
@@ -304,6 +360,7 @@ impl Loader {
             return;
         };
         self.window.record_answer(id, now);
+        self.monitor.record_answer(parts.iter().flatten().map(Bytes::len).sum());
         let parts = parts.into_iter().chain(std::iter::repeat(None));
         for (GrantRange { number, addition, start, end }, part) in ranges.into_iter().zip(parts) {
             let Some(read) = self.reads.get_mut(&(number, addition)) else { continue };
@@ -338,6 +395,7 @@ impl Loader {
             }
             self.reads.remove(&id);
             let loaded = load.take_loaded(number);
+            load.start = self.monitor.get_mark();
             if load.notice.is_none() && load.next_addition > load.announced.count {
                 self.loads.remove(&number);
             }

@@ -1,5 +1,6 @@
 //! The executor's side of the ledger: its links, its lease, its feed and its loads.
 
+pub(super) mod download_monitor;
 pub(super) mod feed;
 pub(super) mod flow_window;
 pub(super) mod lease;

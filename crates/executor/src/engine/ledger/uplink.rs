@@ -9,16 +9,12 @@ use leasehold_protocol::limits::{BLOCK_TIME, MAX_PARTIAL_COMMITS};
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{SizeClass, Time};
 
-use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
+use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES, is_transfer_progress};
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
 const TARGET_DELAY: Duration = BLOCK_TIME;
 /// An upload is making progress for this long, plus a round trip, after a voter received a large transfer.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
-/// A path that drops large packets passes the first parts on each connection, while the window is small.
-const MIN_PROGRESS_BYTES: usize = 8 * 1024;
-/// A larger transfer has at least one full-size packet, so its arrival is progress at once.
-const MAX_PACKET_BYTES: usize = 1500;
 /// A smaller commit fits one packet on almost every path.
 pub(in crate::engine) const PACKET_BYTES: usize = 1200;
 /// The measured bandwidth is a lower bound that varies, so plans allow for this factor either way.
@@ -206,7 +202,7 @@ impl Uplink {
         if let Some(byte_count) = byte_count.filter(|&count| count >= MIN_WINDOW_BYTES / 2) {
             self.received_bytes += byte_count;
             self.received_time = now;
-            if self.received_bytes >= MIN_PROGRESS_BYTES || byte_count > MAX_PACKET_BYTES {
+            if is_transfer_progress(byte_count, self.received_bytes) {
                 self.progress_time = Some(now);
             }
         }

@@ -31,7 +31,7 @@ const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
 const MAX_LAG_BLOCKS: u64 = 2;
 /// A working follower stays the route until the leader's link has been prompt for this long.
 const PROBATION_TIME: Duration = Duration::from_secs(10);
-/// After an upload timed out, all links use small packets for this long, because the path may drop
+/// After a transfer timed out, all links use small packets for this long, because the path may drop
 /// larger ones silently.
 const SMALL_PACKET_TIME: Duration = Duration::from_secs(60);
 /// A voter whose upload timed out is not refused as the source once the feed has been silent this long.
@@ -82,6 +82,8 @@ struct Link {
     feed_retry_at: Time,
     /// When the voter last became the feed's source.
     follow_time: Option<Time>,
+    /// That of the last `SetSegmentLimit` on this connection.
+    has_segment_limit: bool,
 }
 
 struct LeaseFeed {
@@ -279,7 +281,14 @@ impl Voters {
         let Some(&LeaseFeed { source: Some((node, _)), height, .. }) = self.feed.as_ref() else {
             return;
         };
-        while let Some(ranges) = self.loader.poll_request(self.last_request_id + 1, now) {
+        let is_enabled = now < self.small_packets_until;
+        let link = &mut self.links[usize::from(node)];
+        if std::mem::replace(&mut link.has_segment_limit, is_enabled) != is_enabled {
+            self.send_request(node, LedgerRequest::SetSegmentLimit { is_enabled });
+        }
+        let round_trip = self.uplink.get_round_trip();
+        while let Some(ranges) = self.loader.poll_request(self.last_request_id + 1, round_trip, now)
+        {
             let id = self.allocate_request_id();
             self.send_request(node, LedgerRequest::ReadGrants { id, min_height: height, ranges });
         }
@@ -392,8 +401,13 @@ impl Voters {
             self.find_live_source(now).filter(|_| self.uplink.has_late_bulk_data(now))
         {
             self.links[usize::from(source)].upload_retry_at = now + PROBATION_TIME;
-            self.small_packets_until = now + SMALL_PACKET_TIME;
+            self.start_small_packets(now);
         }
+    }
+
+    /// The next `continue_transfers` asks the feed's source for them too.
+    pub fn start_small_packets(&mut self, now: Time) {
+        self.small_packets_until = now + SMALL_PACKET_TIME;
     }
 
     /// Whether an upload to `node` has timed out more recently than any to some current follower.
@@ -598,7 +612,9 @@ impl Voters {
         let request =
             LedgerRequest::FollowLease { id, lease: feed.lease, after_height: feed.height, proof };
         self.send_request(node, request);
-        self.loader.reset(now);
+        if self.loader.reset(now) {
+            self.start_small_packets(now);
+        }
         self.uplink.reset(now);
         self.continue_transfers(now);
     }

@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use leasehold_protocol::limits::MODULE_PART_BYTES;
+use leasehold_protocol::limits::{BLOCK_TIME, MODULE_PART_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, ProgramHash, Query, Time};
 use leasehold_runtime::{CompileError, MAX_UNTIMED_FUEL, Program};
 
 use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
+use crate::engine::ledger::download_monitor::{DownloadMark, DownloadMonitor, STALL_BLOCKS};
 use crate::engine::ledger::voters::Voters;
 
 /// A new route or a refusal repeats a read at once, so this only covers a dropped request. A copy
@@ -102,6 +103,13 @@ impl PendingModules {
 struct Read {
     module: Weak<Module>,
     bytes: Vec<u8>,
+    start: DownloadMark,
+}
+
+impl Read {
+    fn new(module: &Rc<Module>, monitor: &DownloadMonitor) -> Self {
+        Self { module: Rc::downgrade(module), bytes: Vec::new(), start: monitor.get_mark() }
+    }
 }
 
 /// A read that is on the link.
@@ -148,6 +156,7 @@ pub(in crate::engine) struct Modules {
     retries: Vec<Read>,
     request: Option<Request>,
     sizer: RangeSizer,
+    monitor: DownloadMonitor,
     request_at: Time,
     jobs: VecDeque<CompilationJob>,
 }
@@ -161,7 +170,7 @@ impl Modules {
         let state = RefCell::new(ModuleState::Loading { failure_count: 0 });
         let module = Rc::new(Module { key, state });
         self.table.insert(key, Rc::downgrade(&module));
-        self.reads.push_back(Read { module: Rc::downgrade(&module), bytes: Vec::new() });
+        self.reads.push_back(Read::new(&module, &self.monitor));
         module
     }
 
@@ -188,6 +197,25 @@ impl Modules {
     pub(super) fn complete_block(&mut self) {
         self.table.retain(|_, module| module.strong_count() > 0);
         self.reads.extend(self.retries.drain(..));
+        self.monitor.record_block();
+        self.fail_stalled_reads();
+    }
+
+    /// Their matches then move to another executor.
+    fn fail_stalled_reads(&mut self) {
+        let is_stalled =
+            |read: &Read| self.monitor.count_stalled_blocks(read.start) >= STALL_BLOCKS;
+        if self.reads.front().is_some_and(is_stalled) {
+            (self.request, self.request_at) = (None, Time::ZERO);
+        }
+        for module in
+            self.reads.iter().filter(|it| is_stalled(it)).flat_map(|it| it.module.upgrade())
+        {
+            let reason = "the module does not arrive from the ledger";
+            tracing::warn!(program = %module.get_hash(), reason, "this host cannot run a program");
+            *module.borrow_state() = ModuleState::Unavailable(reason.to_owned());
+        }
+        self.reads.retain(|read| !is_stalled(read));
     }
 
     /// Requests the next part, or repeats the request. `height` is that of the feed.
@@ -201,7 +229,9 @@ impl Modules {
             };
             let (id, offset) = (voters.allocate_request_id(), read.bytes.len());
             let length = self.sizer.byte_count.min(MODULE_PART_BYTES - offset % MODULE_PART_BYTES);
-            self.request = Some(Request { id, length, send_time: now });
+            if self.request.replace(Request { id, length, send_time: now }).is_some() {
+                self.monitor.record_failure();
+            }
             let (offset, length) = (offset as u32, length as u32);
             let (consistency, query) =
                 (Consistency::MinHeight(height), Query::ModulePart { owner, hash, offset, length });
@@ -211,7 +241,16 @@ impl Modules {
     }
 
     /// Repeats the request, because the route to the ledger has changed.
-    pub fn restart_read(&mut self) {
+    pub fn restart_read(&mut self, voters: &mut Voters, now: Time) {
+        let timeout = voters.uplink.get_round_trip() + BLOCK_TIME;
+        if self.request.take().is_some_and(|request| now >= request.send_time + timeout) {
+            self.monitor.record_failure();
+            if self.monitor.has_repeated_failures() {
+                voters.start_small_packets(now);
+                voters.continue_transfers(now);
+            }
+        }
+        self.monitor.reset_connection();
         (self.request_at, self.sizer) = (Time::ZERO, RangeSizer::default());
     }
 
@@ -220,6 +259,7 @@ impl Modules {
         if part.len() == self.sizer.byte_count {
             self.sizer.record_delay(now - request.send_time);
         }
+        self.monitor.record_answer(part.len());
         read.bytes.extend_from_slice(part);
         if part.len() == request.length {
             self.reads.push_back(read);
@@ -264,7 +304,7 @@ impl Modules {
                 if failure_count + 1 == MAX_ATTEMPTS {
                     ModuleState::Unavailable(reason)
                 } else {
-                    self.retries.push(Read { module: Rc::downgrade(&module), bytes: Vec::new() });
+                    self.retries.push(Read::new(&module, &self.monitor));
                     ModuleState::Loading { failure_count: failure_count + 1 }
                 }
             }
