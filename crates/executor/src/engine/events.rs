@@ -313,6 +313,7 @@ impl Engine {
             height,
         );
         self.delegations.end_overdue_delegations(height);
+        self.delegations.commit_excess_growth(now);
         self.channels.complete_block(&mut self.delegations, height);
         self.update_standby(now, Standby::complete_block);
         self.programs.complete_block(now);

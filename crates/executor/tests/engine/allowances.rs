@@ -3,6 +3,7 @@
 use leasehold_protocol::*;
 
 use crate::client::*;
+use crate::cluster::Cluster;
 use crate::fixture::*;
 
 /// The match owns `unit/`, its first record has a balance, and its owner has a quota of 50,000 bytes.
@@ -78,4 +79,34 @@ fn does_not_count_added_records_twice() {
     fixture.submit(Body::AddKeys(addition)).unwrap();
     fixture.run_blocks(4);
     fixture.apply(&mut writer, &encode_put(0, &[1; 1000])).unwrap();
+}
+
+#[test]
+fn commits_growth_early_once_other_executors_share_its_allowance() {
+    const QUOTA_BYTES: u64 = 60_000;
+    let mut cluster = Cluster::new(4);
+    cluster.submit(Body::SetQuota(QuotaChange::Default(QUOTA_BYTES)));
+    let mut applied_bytes = 0;
+    for index in 0..4 {
+        let executor = Some(format!("executor-{}", index + 1));
+        let request = Delegate {
+            placement: Placement { executor, ..Placement::default() },
+            checkpoint_interval_ms: 60_000,
+            ..create_delegate(&format!("m{index}"), 1)
+        };
+        let transaction = cluster.executors[0].sign_as_owner(Body::Delegate(request));
+        let result = cluster.seal_block(Some(&transaction)).unwrap().and_then(|it| it.result);
+        let assignment = match result {
+            Ok(Effect::Delegated { assignment, .. }) => assignment,
+            Err(Error::QuotaExceeded { .. }) => break,
+            result => panic!("expected Delegated or QuotaExceeded, not {result:?}"),
+        };
+        cluster.run_blocks(12);
+        let fixture = &mut cluster.executors[index];
+        let mut writer = fixture.open_writer(assignment);
+        let is_applied =
+            |&length: &usize| fixture.apply(&mut writer, &encode_put(0, &vec![1; length])).is_ok();
+        applied_bytes += (1..=55).rev().map(|count| count * 1000).find(is_applied).unwrap_or(0);
+    }
+    assert!((55_000..=QUOTA_BYTES as usize).contains(&applied_bytes), "{applied_bytes} bytes");
 }

@@ -36,7 +36,7 @@ impl Usage {
     }
 
     /// Is 0 for a delegation that shrank, since another's growth may commit first.
-    fn get_uncommitted_growth(self) -> u64 {
+    pub fn get_uncommitted_growth(self) -> u64 {
         self.charged_bytes.saturating_sub(self.committed_bytes) as u64
     }
 }
@@ -85,6 +85,18 @@ impl Capacity {
             let growth = self.owners.entry(owner).or_default();
             (growth.allowance, growth.credit_bytes) = (Some(allowance), credit_bytes);
         }
+    }
+
+    /// Returns the owners whose uncommitted growth exceeds an allowance that has shrunk since.
+    pub fn list_overdrawn_owners(&self) -> FxHashSet<PrincipalId> {
+        let is_chain_overdrawn = self.uncommitted_bytes > self.shared_bytes;
+        let is_overdrawn = |&OwnerGrowth { uncommitted_bytes, allowance, .. }: &OwnerGrowth| {
+            allowance.is_some_and(|allowance| {
+                uncommitted_bytes > allowance
+                    || (is_chain_overdrawn && uncommitted_bytes > self.reserved_bytes)
+            })
+        };
+        self.owners.iter().filter(|(_, it)| is_overdrawn(it)).map(|(&owner, _)| owner).collect()
     }
 
     /// To be called when no delegation is left.

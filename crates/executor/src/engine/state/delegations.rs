@@ -301,6 +301,24 @@ impl Delegations {
         }
     }
 
+    /// The ledger counts only committed growth, so it has given the excess over a reduced allowance
+    /// to other executors too. That excess must not wait for a checkpoint interval.
+    pub fn commit_excess_growth(&mut self, now: Time) {
+        let owners = self.capacity.list_overdrawn_owners();
+        if owners.is_empty() {
+            return;
+        }
+        for (index, delegation) in &self.table {
+            if owners.contains(&delegation.owner)
+                && delegation.get_usage().get_uncommitted_growth() > 0
+                && Duration::from_millis(delegation.terms.checkpoint_interval_ms.into())
+                    > BLOCK_TIME
+            {
+                self.schedule.request_explicit(index, now);
+            }
+        }
+    }
+
     /// Starts moves until grants of `move_bytes` are on their way to other executors. A moving
     /// delegation keeps applying until its snapshot.
     pub fn request_moves(&mut self, move_bytes: u64, must_move: impl Fn(&Delegation) -> bool) {

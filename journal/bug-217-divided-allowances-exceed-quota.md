@@ -1,0 +1,9 @@
+# Bug 217: allowances that were divided again added up to more than the free bytes
+
+- **Found by** a lead of the independent test of recorded histories, which an engine test confirmed.
+- **Symptom.** With intervals of 60 s, four executors gained a match one after the other. They applied 114,000 bytes under a quota of 60,000.
+- **Cause.** The ledger divides the free bytes, and does not know the uncommitted growth. The first executor kept what it had applied under the whole allowance, the second got half, the third a third.
+- **Fix.** An executor whose uncommitted growth exceeds a reduced allowance commits it at once, so the next division counts it.
+- **Cost.** Early checkpoints for the grown delegations of an owner at its allowance, and a scan of the table in each such block.
+- **Remains.** Until the first executor has learned of the division and its checkpoints have committed, the others can use their parts. An exact bound needs the outstanding allowances in the ledger's state.
+- **Tests.** `commits_growth_early_once_other_executors_share_its_allowance`.
