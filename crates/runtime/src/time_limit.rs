@@ -3,12 +3,13 @@
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
+use leasehold_protocol::limits::DEFAULT_FUEL;
 use wasmtime::Engine;
 
 use crate::CompileError;
 
-/// Calls within this much fuel take under a second, also at 100 ns per unit.
-pub const MAX_UNTIMED_FUEL: u32 = 10_000_000;
+/// Calls within this much fuel take under a second, also at 1 µs per unit on an overloaded host.
+pub const MAX_UNTIMED_FUEL: u32 = DEFAULT_FUEL;
 /// Less than the pause that an executor's lease survives.
 pub(crate) const MAX_CALL_TIME: Duration = Duration::from_secs(2);
 /// A pause of the whole process counts as one epoch.

@@ -6,70 +6,14 @@
 import { readFileSync } from "node:fs";
 import {
   Transaction,
-  assembleModule,
   isControl,
   runCase,
   sleep,
   withTimeout,
 } from "../support/program-cluster.mjs";
+import { assembleSlowProgram } from "../support/slow-program.mjs";
 
 const FUEL = Number(process.env.FUEL ?? 100_000_000);
-const encodeSigned = (value) =>
-  value < 64 ? [value] : [(value & 127) | 128, ...encodeSigned(value >> 7)];
-const pushConstant = (value) => [0x41, ...encodeSigned(value)];
-const [ADD, SUBTRACT, MULTIPLY, AND, LESS, LOAD, STORE, LOOP, REPEAT_IF] = [
-  0x6a,
-  0x6b,
-  0x6c,
-  0x71,
-  0x49,
-  [0x28, 2, 0],
-  [0x36, 2, 0],
-  [0x03, 0x40],
-  [0x0d, 0, 0x0b],
-];
-const TO_ADDRESS = [pushConstant(isControl ? 0 : 112), MULTIPLY, pushConstant(62), ADD];
-const BODY = [
-  [1, 2, 0x7f],
-  // Links 65,536 nodes into one cycle.
-  LOOP,
-  [0x20, 1],
-  TO_ADDRESS,
-  [0x20, 1],
-  pushConstant(25173),
-  MULTIPLY,
-  pushConstant(13849),
-  ADD,
-  pushConstant(65535),
-  AND,
-  TO_ADDRESS,
-  STORE,
-  [0x20, 1],
-  pushConstant(1),
-  ADD,
-  [0x22, 1],
-  pushConstant(65536),
-  LESS,
-  REPEAT_IF,
-  // Follows 200 links per iteration, until the fuel is nearly used.
-  pushConstant(Math.floor((FUEL - 2_700_000) / 210)),
-  [0x21, 1],
-  pushConstant(62),
-  [0x21, 2],
-  LOOP,
-  [0x20, 2],
-  Array(200).fill(LOAD),
-  [0x21, 2],
-  [0x20, 1],
-  pushConstant(1),
-  SUBTRACT,
-  [0x22, 1],
-  REPEAT_IF,
-  pushConstant(0),
-  [0x20, 2],
-  STORE,
-  0x0b,
-].flat(Infinity);
 
 await runCase(1, async (cluster, client) => {
   client.close();
@@ -82,7 +26,7 @@ await runCase(1, async (cluster, client) => {
   const [executor] = cluster.executors;
   const readCpuMs = () =>
     Number(readFileSync(`/proc/${executor.pid}/stat`, "utf8").split(") ")[1].split(" ")[11]) * 10;
-  const program = await client.deployProgram(assembleModule([BODY]));
+  const program = await client.deployProgram(assembleSlowProgram(FUEL, isControl));
   const healthy = await client.delegate("healthy", { keys: ["score"], autoRevoke: false });
   let end,
     rolledBackCount = 0;

@@ -99,7 +99,6 @@ impl Engine {
                 ) {
                     self.delegations.set_budget(parameters.budget);
                     self.delegations.schedule.max_round_s = parameters.max_checkpoint_interval_s;
-                    self.programs.modules.max_call_fuel = parameters.max_call_fuel;
                 }
             }
             LedgerResponse::Answer { id, answer: Answer::Leases(leases), .. } => {

@@ -127,7 +127,7 @@ impl Engine {
     ) -> Option<(MemberIndex, ReplicaMember)> {
         // This reference keeps the program compiled until the replica has its own.
         let served = self.delegations.find_index(number).map(|index| &self.delegations[index]);
-        let key = served.and_then(|it| Some((it.owner, it.terms.program?.hash)));
+        let key = served.and_then(|it| Some((it.owner, it.terms.program?.into())));
         let _module = key.map(|key| self.programs.modules.acquire_module(key));
         let delegation = self.remove_delegation(number, reason)?;
         let member = delegation.membership?.member;

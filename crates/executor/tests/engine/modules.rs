@@ -189,3 +189,19 @@ fn reads_a_module_in_short_ranges_and_does_not_repeat_a_slow_read() {
     cluster.run_blocks(4);
     assert_eq!(cluster.executors[0].module_reads.len(), 2);
 }
+
+#[test]
+fn limits_the_time_of_calls_above_the_default_fuel_on_the_primary_and_the_standby() {
+    for (fuel_limit, expected) in [(limits::DEFAULT_FUEL, false), (limits::DEFAULT_FUEL + 1, true)]
+    {
+        let mut cluster = Cluster::new(2);
+        cluster.executors.iter_mut().for_each(|fixture| fixture.holds_compilations = true);
+        let module = assemble_counter();
+        let request = create_match("m", &module, None);
+        let program = request.program.map(|terms| ProgramTerms { fuel_limit, ..terms });
+        start_match(&mut cluster, &module, Delegate { has_standby: true, program, ..request });
+        for fixture in &mut cluster.executors {
+            assert_eq!(fixture.engine.poll_compilation_job().unwrap().has_time_limit(), expected);
+        }
+    }
+}

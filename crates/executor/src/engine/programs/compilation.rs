@@ -1,16 +1,29 @@
 //! The exchange with the driver, which compiles modules away from the event loop.
 
-use leasehold_protocol::{PrincipalId, ProgramHash};
-use leasehold_runtime::{CompileError, Program};
+use leasehold_protocol::{PrincipalId, ProgramHash, ProgramTerms};
+use leasehold_runtime::{CompileError, MAX_UNTIMED_FUEL, Program};
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+/// Identifies the machine code of a match.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(in crate::engine) struct CodeKey {
+    pub hash: ProgramHash,
+    has_time_limit: bool,
+}
+
+impl From<ProgramTerms> for CodeKey {
+    fn from(terms: ProgramTerms) -> Self {
+        Self { hash: terms.hash, has_time_limit: terms.fuel_limit > MAX_UNTIMED_FUEL }
+    }
+}
+
 /// Owners share no instance, even of the same module.
-pub(in crate::engine) type ModuleKey = (PrincipalId, ProgramHash);
+pub(in crate::engine) type ModuleKey = (PrincipalId, CodeKey);
 
 pub struct CompilationJob {
     key: ModuleKey,
     module: Vec<u8>,
-    has_time_limit: bool,
     guard: oneshot::Sender<()>,
 }
 
@@ -23,13 +36,9 @@ pub struct Compilation {
 }
 
 impl CompilationJob {
-    pub(super) fn new(
-        key: ModuleKey,
-        module: Vec<u8>,
-        has_time_limit: bool,
-    ) -> (Self, CompilationGuard) {
+    pub(super) fn new(key: ModuleKey, module: Vec<u8>) -> (Self, CompilationGuard) {
         let (guard, receiver) = oneshot::channel();
-        (Self { key, module, has_time_limit, guard }, CompilationGuard(receiver))
+        (Self { key, module, guard }, CompilationGuard(receiver))
     }
 
     pub fn get_owner(&self) -> PrincipalId {
@@ -37,16 +46,16 @@ impl CompilationJob {
     }
 
     pub fn get_hash(&self) -> ProgramHash {
-        self.key.1
+        self.key.1.hash
     }
 
     pub fn get_module(&self) -> &[u8] {
         &self.module
     }
 
-    /// Whether the chain allows so much fuel that a call could outlast the lease.
+    /// Whether its matches have so much fuel that a call could outlast the lease.
     pub fn has_time_limit(&self) -> bool {
-        self.has_time_limit
+        self.key.1.has_time_limit
     }
 
     pub fn is_cancelled(&self) -> bool {

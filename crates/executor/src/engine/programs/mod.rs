@@ -20,6 +20,7 @@ use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::{DelegationNumber, Error, Time};
 use leasehold_runtime::{Call, Cause, Output, derive_call_seed};
 
+pub(super) use self::compilation::CodeKey;
 pub use self::compilation::{Compilation, CompilationJob};
 use self::faults::FaultCounts;
 pub use self::faults::ProgramFaults;
@@ -91,7 +92,7 @@ impl Programs {
         self.matches[index] = Some(Match {
             incarnation,
             number: assignment.number,
-            module: self.modules.acquire_module((owner, program.hash)),
+            module: self.modules.acquire_module((owner, program.into())),
             share,
             public_seed: program.random_seed,
             fuel_limit: program.fuel_limit,

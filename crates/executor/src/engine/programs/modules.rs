@@ -14,9 +14,9 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, MODULE_PART_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, ProgramHash, Query, Time};
-use leasehold_runtime::{CompileError, MAX_UNTIMED_FUEL, Program};
+use leasehold_runtime::{CompileError, Program};
 
-use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
+use super::compilation::{CodeKey, Compilation, CompilationGuard, CompilationJob, ModuleKey};
 use crate::engine::ledger::download_monitor::{DownloadMark, DownloadMonitor, STALL_BLOCKS};
 use crate::engine::ledger::voters::Voters;
 
@@ -54,7 +54,7 @@ pub(in crate::engine) struct Module {
 
 impl Module {
     pub(super) fn get_hash(&self) -> ProgramHash {
-        self.key.1
+        self.key.1.hash
     }
 
     #[inline]
@@ -145,8 +145,6 @@ impl RangeSizer {
 
 #[derive(Default)]
 pub(in crate::engine) struct Modules {
-    /// That of the chain.
-    pub max_call_fuel: u32,
     table: BTreeMap<ModuleKey, Weak<Module>>,
     /// Keeps compiled modules for their next match, the least recently started first.
     cache: VecDeque<Rc<Module>>,
@@ -223,7 +221,9 @@ impl Modules {
         while now >= self.request_at
             && let Some(read) = self.reads.front()
         {
-            let Some((owner, hash)) = read.module.upgrade().map(|module| module.key) else {
+            let Some((owner, CodeKey { hash, .. })) =
+                read.module.upgrade().map(|module| module.key)
+            else {
                 (_, self.request) = (self.reads.pop_front(), None);
                 continue;
             };
@@ -267,8 +267,7 @@ impl Modules {
             && let state = &mut *module.borrow_state()
             && let ModuleState::Loading { failure_count } = *state
         {
-            let (job, _guard) =
-                CompilationJob::new(module.key, read.bytes, self.max_call_fuel > MAX_UNTIMED_FUEL);
+            let (job, _guard) = CompilationJob::new(module.key, read.bytes);
             *state = ModuleState::Compiling { failure_count, _guard };
             self.jobs.push_back(job);
         }
@@ -298,7 +297,7 @@ impl Modules {
             Ok(program) => ModuleState::Ready(Box::new(program)),
             Err(CompileError::Program(error)) => ModuleState::Invalid(error),
             Err(CompileError::Host(reason)) => {
-                tracing::warn!(program = %key.1, reason, "this host cannot run a program");
+                tracing::warn!(program = %key.1.hash, reason, "this host cannot run a program");
                 // The host may lack only the memory of the unused modules.
                 self.cache.clear();
                 if failure_count + 1 == MAX_ATTEMPTS {

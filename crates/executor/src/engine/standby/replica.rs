@@ -35,7 +35,7 @@ pub(in crate::engine) struct ReplicaMember {
 impl ReplicaMember {
     pub fn new(state: MemberState, modules: &mut Modules, now: Time) -> Self {
         let timer = state.timer.map(|position| Timer::from_position(position, now));
-        let module = state.program.map(|hash| modules.acquire_module((state.owner, hash)));
+        let module = state.program.map(|code| modules.acquire_module((state.owner, code)));
         Self { state, timer, module }
     }
 

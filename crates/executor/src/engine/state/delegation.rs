@@ -6,7 +6,7 @@ use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
-    Assignment, Ending, Height, PrincipalId, ProgramHash, ProgramStatus, SlotIndex, Terms, Time,
+    Assignment, Ending, Height, PrincipalId, ProgramStatus, SlotIndex, Terms, Time,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -16,6 +16,7 @@ use super::committed::CommittedState;
 use super::ids::{ChannelAddress, GateIndex, Membership};
 use super::prefetch::prefetch_record_pages;
 use super::timer::{LedgerClock, Timer};
+use crate::engine::programs::CodeKey;
 
 /// The cost of a snapshot without records, in bytes of other work.
 const SNAPSHOT_BYTES: usize = 512;
@@ -29,7 +30,7 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     pub assignment: Assignment,
     pub owner: PrincipalId,
     /// The standby compiles it ahead of a promotion.
-    pub program: Option<ProgramHash>,
+    pub program: Option<CodeKey>,
     pub timer: Option<TimerPosition>,
 }
 
@@ -104,7 +105,7 @@ impl Delegation {
             machine: &self.machine,
             assignment: self.assignment,
             owner: self.owner,
-            program: self.terms.program.map(|program| program.hash),
+            program: self.terms.program.map(CodeKey::from),
             timer: self.timer.map(|timer| timer.to_position(now)),
         }
     }

@@ -1,0 +1,9 @@
+# Bug 218: a call within the default `max_call_fuel` cost the lease, and causes failovers
+
+- **Found by** a lead of the independent test of recorded histories. The fix of bug 72 had left it.
+- **Symptom.** On a host with a load of 100 on 32 cores, a tick of 10 million fuel that missed the caches stopped its executor for 4 s and more. Its match failed over twice, and then both leases expired.
+- **Cause.** Only a chain with more than the default `max_call_fuel` had the time limit, on the assumption that a unit takes at most 100 ns.
+- **Fix.** The limit of 2 s now depends on the match: it applies above the default fuel of 1 million, on every chain. A standby compiles the same variant.
+- **Cost.** Such a match has a check in each loop and function, which was not measured, and a call near 2 s may trap on one host and not on another. An owner that uses one module on both sides of the threshold has it compiled twice.
+- **Remains.** A call runs on the thread that sends heartbeats, so one of over 250 ms can cause a failover, which loses nothing. A longer silence timeout would break the promised pause of a real failover, and a limit below 250 ms would trap valid calls on a busy host. A fix needs calls that yield, or heartbeats from another thread.
+- **Tests.** `limits_the_time_of_calls_above_the_default_fuel_on_the_primary_and_the_standby`. The case `data/long-call-causes-failover` shows what remains.
