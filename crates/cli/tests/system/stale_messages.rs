@@ -38,8 +38,13 @@ async fn assert_balances(system: &System, expected: [u64; 2]) -> Result<()> {
 }
 
 async fn assert_open_refused(system: &System, assignment: Assignment) -> Result<()> {
-    let refusal = RawChannel::open(system, EXECUTORS[0], assignment, Some(1)).await.err().unwrap();
-    let code = refusal.downcast::<Error>()?.get_code();
+    // A restarted executor learns of its new lease later than the ledger shows it.
+    let probe = async || {
+        let result = RawChannel::open(system, EXECUTORS[0], assignment, Some(1)).await;
+        let code = result.err().unwrap().downcast::<Error>()?.get_code();
+        Ok((code != "unavailable").then_some(code))
+    };
+    let code = wait_until("a refusal by an executor with a lease", probe).await?;
     assert!(["stale_delegation", "lease_ended"].contains(&code), "{code}");
     Ok(())
 }
