@@ -8,7 +8,8 @@
 | A slow standby link stopped renewals. | Commits that waited for the standby counted as lost. | They no longer do, since the fix of bug 49. |
 | A sudden slowdown and a pause of 2.8 s expired a lease. | A commit filled the link's queue for 3 s. The feed stopped, so no renewal was due. A delayed one had expired, and all links were replaced just before they would have answered. | When the feed stops behind a backlog, the executor renews at once with its last height, through every voter. A renewal is valid for 25 blocks. Two links outlast the backlog, and none times out just after a pause. |
 
-- **Still open.** Bytes that are already in a network's queue cannot be overtaken. If they take so long that a pause ends more than a lease after the last known block, the lease expires.
-- **Rejected.** To renew with an extrapolated height would let an executor that receives nothing keep its lease for longer, against P4.
-- **Cost.** One round trip per KiB of a model, and executors on slow links only inherit models.
-- **Tests.** `receives_a_large_model_in_small_messages`, and the last four of `crates/executor/tests/engine/routes.rs`; the cases `executor/model-in-feed-expires-slow-executor`, `executor/slow-standby-link-stops-renewals` and `known/slow-link-then-pause-costs-lease`.
+- **A pause behind the queue.** Bytes in a network's queue cannot be overtaken, and no later height arrives meanwhile. A pause that began just before the queue had drained then ended more than a lease after the last known block. After 1.2 s of such a stall, the executor now also sends one renewal that names the block 6 after its last. The ledger refuses a future height, so it counts only if the link has delayed it. It moves no self-fence.
+- **Limit.** A queue that alone holds every byte for about 5 s costs the lease. The ledger cannot tell that from a dead executor, so P4 decides.
+- **Rejected.** To keep renewing with an extrapolated height would let an executor that receives nothing keep its lease for longer, against P4. The one postdated renewal stays within the 9 blocks by which a renewal could already lead the feed.
+- **Cost.** One round trip per KiB of a model, and executors on slow links only inherit models. An executor that dies behind such a queue keeps its records up to 1.2 s longer.
+- **Tests.** `receives_a_large_model_in_small_messages`, `renews_beyond_its_last_height_only_if_the_backlog_delays_that_renewal` and its neighbours in `crates/executor/tests/engine/routes.rs`; the cases `executor/model-in-feed-expires-slow-executor`, `executor/slow-standby-link-stops-renewals` and `known/slow-link-then-pause-costs-lease`.

@@ -8,6 +8,7 @@ use leasehold_protocol::{
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
+use super::ledger::lease::POSTDATED_BLOCKS;
 use super::requests::reads::retry_deferred_reads;
 use super::standby::{Role, Standby};
 use super::state::schedule::Urgency;
@@ -197,6 +198,15 @@ impl Engine {
         {
             context.height = height;
             checkpointer.send_renewal(&mut context, ledger_height);
+        }
+        let LedgerClock { height, arrival_time } = self.delegations.clock;
+        if self.voters.is_stalled(now)
+            && height == self.feed.get_height()
+            && self.lease.poll_postdated_renewal(height, now - arrival_time)
+            && let Some((_, mut context)) = self.borrow_checkpointer(now)
+        {
+            context.height = height + POSTDATED_BLOCKS;
+            context.send_untracked_renewal();
         }
     }
 

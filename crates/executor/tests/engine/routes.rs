@@ -191,3 +191,19 @@ fn keeps_its_links_and_its_route_at_a_long_round_trip_with_slow_blocks() {
         assert_eq!(fixture.get_info(game.assignment).end, None);
     }
 }
+
+#[test]
+fn renews_beyond_its_last_height_only_if_the_backlog_delays_that_renewal() {
+    for (delay_ms, added_blocks) in [(0, 0), (1600, 6), (3500, 6)] {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        game.write_bytes(&mut fixture, 30_000);
+        fixture.stalled_voter = Some(fixture.leader);
+        fixture.run_blocks(1);
+        let height = fixture.state.get_height();
+        (fixture.drops_responses, fixture.link.delay) = (true, Duration::from_millis(delay_ms));
+        fixture.run_blocks(13);
+        let expected = height + Parameters::default().lease_ttl_blocks + added_blocks;
+        assert_eq!(get_expiry_height(&fixture), expected, "a delay of {delay_ms} ms");
+    }
+}

@@ -8,8 +8,8 @@ use leasehold_protocol::limits::{
 };
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, Budget, Checkpoint, Commit, Height, LeaseId, PerSize, SizeClass, Time, Transaction,
-    WriteCredit,
+    Body, Budget, Checkpoint, Commit, Height, LeaseId, PerSize, SignedTransaction, SizeClass, Time,
+    Transaction, WriteCredit,
 };
 use rand::RngCore;
 use rand::rngs::StdRng;
@@ -82,6 +82,41 @@ impl CommitContext<'_> {
             Some(bytes) => minimum.first_writes.max(bytes.div_ceil(max_write_bytes) as u32),
         };
         write_count.max(minimum.deadline_writes)
+    }
+
+    fn sign_commit(
+        &mut self,
+        checkpoints: Vec<Checkpoint>,
+        valid_until_height: Height,
+        commit_lag_ms: u32,
+    ) -> SignedTransaction {
+        Transaction {
+            chain_id: self.config.chain_id,
+            signer: self.config.key.get_public_key(),
+            valid_until_height,
+            nonce: self.nonce_generator.next_u64(),
+            body: Body::Commit(Commit {
+                lease: self.lease,
+                reference_height: self.height,
+                is_draining: self.is_draining,
+                intake_limit: self.voters.loader.get_intake_limit(),
+                commit_lag_ms,
+                utilization_percent: self.utilization_percent,
+                checkpoints,
+            }),
+        }
+        .sign(&self.config.key)
+    }
+
+    /// Sends a renewal once on each bypass. It moves no self-fence, and replaces no other renewal.
+    pub fn send_untracked_renewal(&mut self) {
+        let transaction =
+            self.sign_commit(Vec::new(), self.height + MAX_LEASE_TTL_BLOCKS, 0).encoding;
+        self.voters.send_to_bypasses(|id| LedgerRequest::Commit {
+            id,
+            transaction: transaction.clone(),
+            is_renewal: true,
+        });
     }
 }
 
@@ -545,8 +580,7 @@ impl Checkpointer {
             .unzip();
         checkpoints.sort_by_cached_key(|checkpoint| checkpoint.delegation);
         barriers.retain(|barrier| !barrier.is_passed(context.gates));
-        let &mut CommitContext { lease, height: reference_height, is_draining, config, .. } =
-            context;
+        let &mut CommitContext { height: reference_height, is_draining, .. } = context;
         // A plan can outlast its block, and a commit that has expired would never be resolved.
         let target_height = plan.target_height.max(reference_height + 1);
         let factors = states.iter().map(|it| self.commits.upload.get_validity_factor(it.number));
@@ -569,22 +603,7 @@ impl Checkpointer {
         };
         let intake_limit = context.voters.loader.get_intake_limit();
         let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
-        let transaction = Transaction {
-            chain_id: config.chain_id,
-            signer: config.key.get_public_key(),
-            valid_until_height,
-            nonce: context.nonce_generator.next_u64(),
-            body: Body::Commit(Commit {
-                lease,
-                reference_height,
-                is_draining,
-                intake_limit,
-                commit_lag_ms,
-                utilization_percent: context.utilization_percent,
-                checkpoints,
-            }),
-        }
-        .sign(&config.key);
+        let transaction = context.sign_commit(checkpoints, valid_until_height, commit_lag_ms);
         let write_count =
             context.delegations.get_budget().count_writes(transaction.get_footprint());
         let spent_writes = write_count.max(copy_milliwrites.div_ceil(1000));

@@ -24,6 +24,10 @@ const HANDOVER_BLOCKS: u64 = 5;
 /// Twice the interval between renewals.
 const LATE_RENEWAL_AGE: Duration = BLOCK_TIME.saturating_mul(2 * RENEWAL_BLOCKS as u32);
 
+/// A renewal names a block this far ahead once a backlog has stopped the feed for half as many. The
+/// ledger accepts it only if it arrives that late, so it extends no lease whose requests are prompt.
+pub(in crate::engine) const POSTDATED_BLOCKS: u64 = 6;
+
 /// What a commit means for the lease.
 #[derive(Clone, Copy)]
 pub(in crate::engine) struct Renewal {
@@ -44,6 +48,8 @@ struct Lease {
     renewal_time: Time,
     /// That of the last `poll_early_renewal`.
     early_height: Height,
+    /// That of the last `poll_postdated_renewal`.
+    postdated_height: Height,
     /// `Time::MAX` unless a renewal is due.
     renew_at: Time,
     is_drain_committed: bool,
@@ -157,6 +163,7 @@ impl LeaseKeeper {
             expiry_height,
             renewal_time: send_time,
             early_height: Height::ZERO,
+            postdated_height: Height::ZERO,
             renew_at: Time::MAX,
             is_drain_committed: false,
             was_suspended: false,
@@ -211,6 +218,16 @@ impl LeaseKeeper {
         self.lease.as_mut().is_some_and(|lease| {
             height > std::mem::replace(&mut lease.early_height, height).max(lease.reference_height)
         })
+    }
+
+    /// Returns whether the caller must send a postdated renewal, because the feed has been stalled at
+    /// `height` for `duration`. A pause may begin before an answer brings a later height, and the
+    /// link's queue and that pause can together outlast the lease. That happens once per height.
+    pub fn poll_postdated_renewal(&mut self, height: Height, duration: Duration) -> bool {
+        duration >= BLOCK_TIME * (POSTDATED_BLOCKS / 2) as u32
+            && (self.lease.as_mut()).is_some_and(|lease| {
+                height > std::mem::replace(&mut lease.postdated_height, height)
+            })
     }
 
     /// Decides, after the block at `height`, when the next renewal goes out.

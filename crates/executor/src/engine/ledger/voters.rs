@@ -241,6 +241,13 @@ impl Voters {
         self.send_to_leader(request);
     }
 
+    /// Sends a request on every established link but the feed's, which has the backlog.
+    pub fn send_to_bypasses(&mut self, create_request: impl Fn(RequestId) -> LedgerRequest) {
+        for _ in 0..self.count_bypasses() {
+            self.bypass_bulk_data(&create_request);
+        }
+    }
+
     /// Sends a copy of a request through another voter if bulk data is ahead of the original, or the
     /// renewal is late. The link may have become much slower, and TCP cannot overtake earlier data.
     fn bypass_bulk_data(&mut self, create_request: impl FnOnce(RequestId) -> LedgerRequest) {
