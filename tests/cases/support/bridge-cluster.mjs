@@ -103,6 +103,7 @@ export class Cluster {
     snapshotIntervalBytes,
     maxSendBufferBytes,
     writesPerSecond,
+    maxDelegationsPerWrite = 64,
     regions,
   } = {}) {
     const cluster = new Cluster();
@@ -144,10 +145,12 @@ export class Cluster {
       const path = `${directory}/genesis.toml`;
       writeFileSync(
         path,
-        readFileSync(path, "utf8").replace(
-          /writes_per_s = \d+/,
-          `writes_per_s = ${writesPerSecond}`,
-        ),
+        readFileSync(path, "utf8")
+          .replace(/writes_per_s = \d+/, `writes_per_s = ${writesPerSecond}`)
+          .replace(
+            /max_delegations_per_write = \d+/,
+            `max_delegations_per_write = ${maxDelegationsPerWrite}`,
+          ),
       );
       for (const path of [
         `${directory}/started`,
