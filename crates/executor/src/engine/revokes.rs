@@ -36,7 +36,7 @@ impl Engine {
     pub(super) fn revoke_unreachable(&mut self, now: Time) {
         let Self { unreachable, delegations, channels, feed, .. } = self;
         let indexes = unreachable.check_writers(feed.get_height(), delegations, channels, now);
-        if self.checkpointer.update_uploads(&mut self.voters, &self.delegations, now) {
+        if self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now) {
             // A copy to a new standby would take as much of a shared link as the checkpoints.
             let copy_at = &mut self.standby.groups.copy_at;
             *copy_at = self.checkpointer.urgent_until.max(*copy_at);

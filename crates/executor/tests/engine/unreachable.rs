@@ -181,3 +181,22 @@ fn revokes_a_list_in_one_block_on_a_strict_budget_while_one_writer_is_served() {
     assert_eq!(silent.iter().filter(is_revoked).count(), silent.len());
     assert!(!is_revoked(&&served.assignment));
 }
+
+/// The silent matches need 2 s of the link, and all matches 18 s. At this round trip, their commits
+/// stay valid beyond the revoke's deadline.
+#[test]
+fn returns_silent_delegations_whose_checkpoints_are_queued_in_commits_with_others() {
+    let mut fixture = Fixture::new();
+    let mut games = start_matches(&mut fixture, 120);
+    (fixture.link.bytes_per_s, fixture.link.delay) = (Some(20_000.0), Duration::from_millis(1200));
+    fixture.run_blocks(10);
+    games.iter_mut().for_each(|game| game.write_bytes(&mut fixture, 3000));
+    let silent: Vec<_> = games.iter().step_by(10).collect();
+    silent.iter().for_each(|game| game.send_ping(&mut fixture));
+    let numbers = silent.iter().map(|game| game.assignment.number).collect();
+    fixture.submit(Body::ReportUnreachable(UnreachableReport::Delegations(numbers))).unwrap();
+    fixture.run_blocks(35);
+    for game in silent {
+        assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+    }
+}

@@ -269,12 +269,13 @@ impl Checkpointer {
     pub fn update_uploads(
         &mut self,
         voters: &mut Voters,
-        delegations: &Delegations,
+        delegations: &mut Delegations,
         now: Time,
     ) -> bool {
         let PerSize { small, large } = self.minimum_credits;
         let has_deadline = self.commits.update_uploads(voters, delegations)
             || small.deadline_writes + large.deadline_writes > 0;
+        self.commits.withdraw_mixed(voters, delegations);
         // Late transfers while blocks arrive mean loss, which would soon silence the writers too.
         let has_feed = now - delegations.clock.arrival_time < 2 * BLOCK_TIME;
         if (has_deadline && voters.uplink.is_slow()) || (has_feed && voters.uplink.is_late(now)) {
@@ -525,6 +526,8 @@ impl Checkpointer {
         };
         let must_isolate = plan.isolation_key.is_some_and(|last| {
             last.is_suspect != key.is_suspect
+                || (last.priority == UploadPriority::Deadline)
+                    != (key.priority == UploadPriority::Deadline)
                 || (context.voters.uplink.is_slow() && (last != key || key.has_own_commit()))
         });
         let max_bytes = context.voters.uplink.get_max_commit_bytes(is_retry);
@@ -563,9 +566,12 @@ impl Checkpointer {
     }
 
     fn seal_commit(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) {
-        // The first commit of several checkpoints expires soon, so that a loss separates them.
+        // The first commit of several checkpoints expires soon, so that a loss separates them. A
+        // deadline leaves no time to repeat an upload that has expired.
         let assumes_slow_link = (plan.packer.states.len() == 1 && plan.has_large_checkpoint)
-            || plan.isolation_key.is_some_and(|key| key.is_suspect);
+            || plan
+                .isolation_key
+                .is_some_and(|key| key.is_suspect || key.priority == UploadPriority::Deadline);
         let (uplink, byte_count) = (&context.voters.uplink, plan.packer.get_byte_count());
         let upload_time = match plan.is_renewal {
             true => Duration::ZERO,

@@ -89,6 +89,7 @@ pub(in crate::engine) struct Commits {
 impl Commits {
     pub fn send_commit(&mut self, voters: &mut Voters, commit: SentCommit, now: Time) {
         let request_id = voters.allocate_request_id();
+        voters.uplink.unsent_ids.extend((!commit.checkpoints.is_empty()).then_some(request_id));
         let transmission = Transmission {
             commit,
             request_id,
@@ -167,6 +168,33 @@ impl Commits {
         self.has_missed_deadline |= height > commit.target_height;
         commit.checkpoints.iter().for_each(|sent| self.upload.record_answer(sent.number));
         Some(commit)
+    }
+
+    /// Withdraws the unsent commits in which a checkpoint with a deadline waits for others, and
+    /// reschedules their checkpoints. The next plan gives those with a deadline their own commits.
+    pub fn withdraw_mixed(&mut self, voters: &mut Voters, delegations: &mut Delegations) {
+        let is_mixed = |Transmission { commit, request_id, .. }: &mut Transmission| {
+            let has_deadline = |sent: &&SentCheckpoint| {
+                find_priority(std::slice::from_ref(sent), delegations)
+                    == Some(UploadPriority::Deadline)
+            };
+            commit.class.priority == UploadPriority::Deadline && {
+                let count = commit.checkpoints.iter().filter(has_deadline).count();
+                let byte_count = commit.encoding.len() * count / commit.checkpoints.len();
+                voters.uplink.is_replaceable(*request_id, byte_count)
+            }
+        };
+        let withdrawn: Vec<_> = self.transmissions.extract_if(.., is_mixed).collect();
+        for Transmission { commit, request_id, .. } in withdrawn {
+            voters.uplink.cancel_commit(request_id);
+            delegations.schedule.record_commit_lag(commit.commit_lag_ms);
+            delegations.schedule.request_demand_report();
+            for sent in commit.checkpoints {
+                if let Some(index) = delegations.find_incarnation(sent.incarnation) {
+                    delegations.schedule.finish_checkpoint(index, false);
+                }
+            }
+        }
     }
 
     /// Reorders the commits that wait for the link, and drops those whose delegations have left.

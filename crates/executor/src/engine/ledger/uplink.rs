@@ -2,6 +2,7 @@
 //! behind a large one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -62,6 +63,8 @@ pub(in crate::engine) struct Uplink {
     queue: Vec<QueuedCommit>,
     /// The commits whose parts the voter should discard.
     cancelled: Vec<RequestId>,
+    /// The commits whose last part has left on no connection, so that no block can include them.
+    pub unsent_ids: BTreeSet<RequestId>,
     /// The bytes recently sent of small commits, less those of large ones.
     balance_bytes: i64,
     /// The bytes of large transfers that the voter has received on this connection.
@@ -77,6 +80,7 @@ impl Uplink {
             window: FlowWindow::new(TARGET_DELAY),
             queue: Vec::new(),
             cancelled: Vec::new(),
+            unsent_ids: BTreeSet::new(),
             balance_bytes: 0,
             received_bytes: 0,
             received_time: Time::ZERO,
@@ -192,6 +196,7 @@ impl Uplink {
             commit.is_started = true;
             return Some(LedgerRequest::CommitPart { id, bytes });
         }
+        self.unsent_ids.remove(&id);
         let is_renewal = self.queue.remove(position).class.priority == UploadPriority::Renewal;
         Some(LedgerRequest::Commit { id, transaction: bytes, is_renewal })
     }
@@ -211,8 +216,16 @@ impl Uplink {
 
     /// Drops the rest of a commit that has expired, or whose delegations have left.
     pub fn cancel_commit(&mut self, id: RequestId) {
+        self.unsent_ids.remove(&id);
         let removed = self.queue.extract_if(.., |commit| commit.id == id);
         self.cancelled.extend(removed.filter(|commit| commit.is_started).map(|commit| commit.id));
+    }
+
+    /// Whether the commit can be withdrawn, and `byte_count` bytes in its place would save over a window.
+    pub fn is_replaceable(&self, id: RequestId, byte_count: usize) -> bool {
+        let max_bytes = byte_count + self.window.get_window_bytes();
+        self.unsent_ids.contains(&id)
+            && self.queue.iter().any(|commit| commit.id == id && commit.unsent.len() > max_bytes)
     }
 
     /// Whether the measured bandwidth needs more than `duration` for the rest of a large commit.
