@@ -15,20 +15,15 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The RE
 
 Read or seen once, without a case.
 
-- A voter that has never received an entry counts as a lost disk, so two lost disks in a chain's first seconds can keep it down. The simulator fails such seeds.
-- If one disk stalls while the leader and another voter restart, an election took 9.8 s. At 70 kbit/s with an election every 8 s, matches of 30 kB neither committed nor ended in 55 s.
-- `history/auto-revoke-under-lossy-congestion --standby --seconds 30` failed 4 of 14 runs on a busy machine. Seed 336 of the independent check reverts one match in a congested cut.
-- With syncs of 2.5 s and a round trip of 0.3 s, an executor kept its lease and committed nothing for 50 s. A follower's relay limit ignores classes, so a principal's writes could get its revoke refused.
-- A snapshot's transfer and a checkpoint's upload start again on a new connection. `backup` failed on a link that dropped bursts of packets, probably at the timeout per chunk.
-- A fence waits for a checkpoint of its delegation that is already uploading.
-- Uncharged payments and the cleanup have quotas that do not shrink with `max_state_bytes`.
-- A revert storm can end broad watches with `gap`. A watch block above 512 MiB may be undeliverable. Blocks took 0.98 s when 8,000 matches with temporary records ended.
-- After a mass revert, an abandoned match's old private checkpoint may be public for some blocks although its owner has delegated the records again.
-- Reports to a standby need no token. A standby attaches after 20 s without its programs. Anonymous partial frames delay large requests. A client with a new address per connection can fill its IPv6 /64's share.
-- A connection does not try a name's second address if the first accepts TCP and fails TLS. Two hanging lookups in Node can delay a third.
-- A withdrawal of the only administrator key that is recorded while the ledger is down blocks `restore`.
-- The wait of a timed-out `delegate` for its refund ends at one failed request, and a C timeout or C# cancellation skips it. The payout example probably exits on `quota_exceeded`.
-- Fenced holders get `invalid` instead of `displaced` (4 in seed 336 of the independent check), and a repeated join gets `outcome_unknown` beside a finish.
+- A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
+- A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
+- Blocks took 0.98 s when 8,000 matches with temporary records ended.
+- A standby attaches after 20 s without its programs, and anonymous partial frames delay large requests. Both are documented limits. A client with a new address per connection can fill its IPv6 /64's share.
+- Two hanging lookups in Node can delay a third.
+- A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
+- Without `O_TMPFILE`, a `backup` that is interrupted during its final copy leaves its temporary file.
+- Fenced holders got `invalid` instead of `displaced` 4 times in seed 336 of the independent check, and never in 256 displacements without faults.
+- With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
 ## Targets that are missed
 
@@ -46,26 +41,15 @@ Read or seen once, without a case.
 
 ## Checks that are weaker than they should be
 
-The [reviews](fault-suite.md#review-of-the-test-changes-since-a5ade5c) have the reasons.
-
-| Check | Strict form |
-|---|---|
-| The simulator's check of automatic revokes | It accepts a revoke that lands up to 25 blocks after the writers returned. Also compare with the revoke's block, unless the executor had a fault. |
-| `UpdatesDropped` in `bench` | It is ignored after any end. Ignore it only directly after that writer's `Ended`, in a scenario with faults. |
-| `keeps_applying_across_an_election` | A follower now forwards its commits. Assert that they move to the new leader. |
-| Isolated losses of commits | Test that two of them, with a long wait for credit between, end nothing. |
-| Revokes and closes in `random_history.rs` | Assert the expected error for each status. |
-| `tick_fraction` of `program_players` | Limit `tick_delivery_p99_ms` in a scenario. |
-| The simulator's P4 | It missed both [late revokes](independent-check.md#postponed-revokes) on a slow link to the ledger. Time the hand-back from the cut of the clients also then. |
-| The independent `P2 single writer` | Expect the refusal of a direct write during a reservation. |
-| The simulator's P6 | Also check several faults of the same executor. |
-| `compatibility.rs` | Compare the replayed state that no command prints with the release's. |
+- The simulator has [three exemptions](bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
+- CI ignores the result of each case that `tests/cases/expected-failures.txt` marks as intermittent, also for fixed bugs.
+- The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 
 ## Not tested
 
 - A link that slows just before a short pause of its executor has only a scripted test, because no known seed draws that run any more.
-- An exception on the C# event thread, and a hidden tab in a real browser.
-- Private records: the renewal of an expired reader token, an executor as the reader, and the audit without an administrator's key.
+- A hidden tab in a real browser, real systemd, a backup above 743 MB, and a real chain of 24 hours.
+- Private records: an executor as the reader, and the audit without an administrator's key.
 - On real processes: growth beside another owner's idle matches.
 - The process test of a replica after a paused quorum fails on `a5ade5c` in only 1 of 5 runs ([evidence](fault-suite.md#the-known-faults-of-a5ade5c-and-their-tests)).
 - The [independent check](independent-check.md#method) lists what it does not cover. None of its checks of standbys, payments, keys and programs has run against an injected bug.
