@@ -407,11 +407,9 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         | Body::Revoke(delegations)
         | Body::Close(delegations)
         | Body::Resume { delegations, .. } => (0, count_distinct(delegations.iter())),
-        Body::ReportUnreachable(UnreachableReport::Delegations(numbers)) => {
+        Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
+        | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
             (0, count_distinct(numbers.iter()))
-        }
-        Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
-            (count_distinct(numbers.iter()).saturating_sub(1), 1)
         }
         Body::ReportUnreachable(_) | Body::RevokeUnreachable(_) => (0, 1),
         Body::Commit(commit) => {

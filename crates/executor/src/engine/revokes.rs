@@ -147,7 +147,8 @@ impl Engine {
             owners.entry(delegation.owner).or_default().push(delegation.assignment.number);
         }
         let budget = delegations.get_budget();
-        let max_length = ITEMS_PER_WRITE as usize;
+        let max_length = (budget.get_max_transaction_writes() * budget.max_delegations_per_write)
+            .min(ITEMS_PER_WRITE) as usize;
         let is_served = |owner| {
             delegations.list_indexes().into_iter().map(|index| &delegations[index]).any(|other| {
                 other.owner == owner

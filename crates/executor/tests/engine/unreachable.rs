@@ -165,23 +165,6 @@ fn returns_silent_delegations_although_no_connection_lasts_for_all_their_checkpo
     }
 }
 
-#[test]
-fn revokes_a_list_in_one_block_on_a_strict_budget_while_one_writer_is_served() {
-    let budget = Budget { writes_per_s: 100, max_delegations_per_write: 1, ..Budget::default() };
-    let mut fixture = Fixture::with_budget(budget);
-    let served = Match::start(&mut fixture, "served");
-    let silent: Vec<_> = (0..200).map(|it| fixture.delegate(&format!("m{it}"), 1)).collect();
-    fixture.credit = 0;
-    fixture.run_blocks(limits::count_blocks(WRITER_SILENCE_TIMEOUT));
-    served.send_ping(&mut fixture);
-    let report = UnreachableReport::Lease(served.assignment.lease);
-    fixture.submit(Body::ReportUnreachable(report)).unwrap();
-    fixture.run_blocks(1);
-    let is_revoked = |it: &&Assignment| fixture.get_info(**it).revoke_height.is_some();
-    assert_eq!(silent.iter().filter(is_revoked).count(), silent.len());
-    assert!(!is_revoked(&&served.assignment));
-}
-
 /// The silent matches need 2 s of the link, and all matches 18 s. At this round trip, their commits
 /// stay valid beyond the revoke's deadline.
 #[test]

@@ -272,14 +272,9 @@ impl PendingBlock {
         Ok(receipt)
     }
 
-    /// Blocks before version 4 have no bundles. Before version 5, an executor's revoke paid per delegation.
+    /// Blocks before version 4 have no bundles.
     fn create_part(&self, signed: &SignedTransaction) -> Part {
-        let mut part = Part::from(signed);
-        if matches!(signed.transaction.body, Body::RevokeUnreachable(_))
-            && !self.state.uses_rules_of(BlockVersion::Five)
-        {
-            part.footprint.delegations = part.footprint.items;
-        }
+        let part = Part::from(signed);
         Part { lease: part.lease.filter(|_| self.state.uses_rules_of(BlockVersion::Four)), ..part }
     }
 

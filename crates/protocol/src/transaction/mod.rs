@@ -259,13 +259,10 @@ impl Body {
                 return (1 + keys.len() + unlocked_keys.len() + credit_count, 1);
             }
             Self::Reconfigure { changes, .. } => return (changes.len(), 0),
-            // P4 needs this list as urgently as the form without one, which costs one write.
-            Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
-                return (numbers.len(), 1);
-            }
             Self::Extend(extensions) => extensions.len(),
             Self::Revoke(delegations)
             | Self::ReportUnreachable(UnreachableReport::Delegations(delegations))
+            | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })
             | Self::Resume { delegations, .. }
             | Self::Expire(Expiry::Reassign(delegations))
             | Self::Close(delegations) => delegations.len(),
