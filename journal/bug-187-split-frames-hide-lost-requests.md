@@ -5,5 +5,6 @@
 - **Cause.** Any input that ended inside a frame of 1 KiB or more counted as a download, behind which the confirmations wait. A fast link splits such frames too.
 - **Fix.** Only a download that has lasted 40 ms counts, as it already did for timeouts.
 - **Cost.** On a slow link, the first part of a frame no longer delays a stall.
-- **Limit.** A link that is saturated with large frames still hides lost requests, because its heartbeats may be older than they are.
-- **Test.** `reports_an_executor_that_receives_no_request_although_its_large_frames_arrive_in_parts`.
+- **Remains.** Large frames that each take over 40 ms, and are under 1.25 s apart, still hide lost requests, also if they do not saturate the link. That ends when each subscribed handle has received its window of 128 KiB, because the window's acknowledgements are lost too: after 4.3 s with one handle at 40 kB/s, and after more than 15 s with 24 handles at 50 kB/s in total.
+  A heartbeat without progress proves nothing there, because it may be older than the requests. Several in a row would, except after a pause of the client, or while the executor defers a connection's requests. A false stall on a slow link causes a report, so that rule was not added.
+- **Test.** `reports_an_executor_that_receives_no_request_although_its_large_frames_arrive_in_parts`. The case `clients/slow-updates-hide-lost-requests` shows what remains.
