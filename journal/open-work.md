@@ -19,7 +19,12 @@ Read or seen once, without a case.
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
 - A standby attaches after 20 s without its programs, and anonymous partial frames delay large requests. Both are documented limits. A client with a new address per connection can fill its IPv6 /64's share.
-- Two hanging lookups in Node can delay a third.
+- Two hanging lookups in Node can delay a third. After an outage, Node can keep a silent address first, which costs each connection up to 2.5 s.
+- The pause after a long call is a quarter of its processor time, not of its wall time (`charge_call`). On a starved core the executor fenced itself for an instant in 6 of 9 runs.
+- `restore --trust` of the only administrator restores all its listed rights, also validly withdrawn ones (bug 169). The `program_error` of an abandoned match is public although its records are private again (bug 180).
+- A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`), and a successor that was promoted under 4 s before a cut is revoked instead of moved (`prefers_move`).
+- Upload parts that go directly to the leader do not count as a sign of life (`confirm_transfer`).
+- Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
 - Without `O_TMPFILE`, a `backup` that is interrupted during its final copy leaves its temporary file.
 - Fenced holders got `invalid` instead of `displaced` 4 times in seed 336 of the independent check, and never in 256 displacements without faults.
