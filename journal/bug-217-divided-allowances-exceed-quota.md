@@ -5,5 +5,5 @@
 - **Cause.** The ledger divides the free bytes, and does not know the uncommitted growth. The first executor kept what it had applied under the whole allowance, the second got half, the third a third.
 - **Fix.** An executor whose uncommitted growth exceeds a reduced allowance commits it at once, so the next division counts it.
 - **Cost.** Early checkpoints for the grown delegations of an owner at its allowance, and a scan of the table in each such block.
-- **Remains.** Until the first executor has learned of the division and its checkpoints have committed, the others can use their parts. An exact bound needs the outstanding allowances in the ledger's state.
-- **Tests.** `commits_growth_early_once_other_executors_share_its_allowance`.
+- **Remains.** Until the first executor has learned of the division and its checkpoints have committed, the others can use their parts. Under a quota of 64 MiB, with uplinks of 32 kB/s, two executors applied 47.6 and 31.6 MiB. Direct writes then filled the quota, and the usage reached 143.3 MiB, above the documented bound of 128 MiB. With all matches started before any growth, it was 127.2 MiB. An exact bound needs the outstanding allowances in the ledger's state.
+- **Tests.** `commits_growth_early_once_other_executors_share_its_allowance`. The case `executor/divided-allowances-exceed-quota` shows what remains, and is an expected failure.
