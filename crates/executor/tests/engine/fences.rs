@@ -140,3 +140,59 @@ fn delayed_open_fences_no_holder_that_opened_after_it_was_sent() {
         fixture.apply(&mut writer, &encode_put(0, b"repetition")).unwrap();
     }
 }
+
+#[test]
+fn commits_due_checkpoints_while_every_block_has_a_fence() {
+    const SLOT_COUNT: u64 = 8;
+    const MAX_LAG_BLOCKS: usize = 8;
+    // Each row makes checkpoints due: by their interval, by additions, or by explicit requests.
+    for (checkpoint_interval_ms, adds_keys, requests_checkpoints) in
+        [(1000, false, false), (1000, true, false), (60_000, true, false), (60_000, false, true)]
+    {
+        let mut fixture = Fixture::new();
+        let assignment =
+            fixture.delegate_with(Delegate { checkpoint_interval_ms, ..create_delegate("m", 1) });
+        let mut writer = fixture.open_writer(assignment);
+        let create_player_open = |holder_id: u64| {
+            let slot = (1 + holder_id % SLOT_COUNT).try_into().unwrap();
+            let claim = SlotClaim { slot, ..create_claim(holder_id, 1) };
+            Open { writer: Some(claim), ..create_open(assignment) }
+        };
+        for holder_id in 2..2 + SLOT_COUNT {
+            fixture.open_channel(create_player_open(holder_id)).unwrap();
+        }
+        let mut history = Vec::new();
+        for block in 0..30 {
+            let context = format!("interval {checkpoint_interval_ms} ms, adds_keys {adds_keys}");
+            let put = encode_put(0, &create_value(block, 2000));
+            let sequence = fixture.apply(&mut writer, &put).unwrap();
+            let connection = fixture.start_fencing_open(create_player_open(100 + block));
+            history.push((sequence, connection));
+            if requests_checkpoints {
+                let request = ExecutorRequest::Checkpoint { channel: 0 };
+                fixture.send_requests(writer.connection, &[request]);
+            }
+            if adds_keys {
+                let request = AddKeys {
+                    delegation: assignment.number,
+                    keys: KeyList::new([format!("added/{block}")]).unwrap(),
+                    unlocked_keys: KeyList::default(),
+                    operations: Default::default(),
+                    refunds: Default::default(),
+                    request_id: String::new(),
+                };
+                fixture.submit(Body::AddKeys(request)).unwrap();
+            } else {
+                fixture.run_blocks(1);
+            }
+            if let Some(index) = history.len().checked_sub(MAX_LAG_BLOCKS) {
+                let (sequence, connection) = history[index];
+                let committed_sequence = fixture.get_info(assignment).committed_sequence;
+                assert!(committed_sequence >= sequence, "{context}: block {index} is uncommitted");
+                let responses = fixture.receive_responses(connection);
+                let is_opened = matches!(responses[..], [ExecutorResponse::Opened { .. }, ..]);
+                assert!(is_opened, "{context}: the open of block {index} is incomplete");
+            }
+        }
+    }
+}

@@ -544,7 +544,7 @@ impl Checkpointer {
             return work_bytes;
         }
         if is_fence {
-            context.delegations.schedule.start_fence(index);
+            context.delegations.schedule.start_fence(index, context.now);
         } else {
             let ending = checkpoint.ending.as_ref();
             context.delegations.start_checkpoint(index, urgency, ending, context.now);

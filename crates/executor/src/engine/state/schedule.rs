@@ -89,6 +89,8 @@ struct Entry {
     /// A fence waits for the next checkpoint, and one is in the checkpoint in flight.
     has_fence: bool,
     has_sent_fence: bool,
+    /// A fence alone has preceded a complete checkpoint that was due, so the next one is complete.
+    is_postponed: bool,
     is_in_flight: bool,
 }
 
@@ -111,6 +113,7 @@ impl Entry {
         is_overdue: false,
         has_fence: false,
         has_sent_fence: false,
+        is_postponed: false,
         is_in_flight: false,
     };
 
@@ -123,16 +126,26 @@ impl Entry {
             Some(self.urgency.max(Urgency::Silent))
         } else if self.has_fence && self.urgency == Urgency::Periodic && self.admits_explicit(time)
         {
-            Some(Urgency::Fence)
+            // A complete checkpoint carries the fence, with no more priority than a writer can request.
+            Some(match (self.is_postponed, self.is_overdue) {
+                (false, _) => Urgency::Fence,
+                (true, false) => Urgency::Explicit,
+                (true, true) => Urgency::Overdue,
+            })
         } else if self.is_overdue {
             Some(self.urgency.max(Urgency::Overdue))
         } else if self.is_explicit && self.changed_at != Time::MAX && self.admits_explicit(time) {
             Some(self.urgency.max(Urgency::Explicit))
         } else {
-            let waited_nanos = time.as_nanos().checked_sub(self.changed_at.as_nanos());
-            let is_due = waited_nanos.is_some_and(|n| n >= u64::from(self.delay_ms) * 1_000_000);
-            (is_due || self.urgency != Urgency::Periodic).then_some(self.urgency)
+            (self.is_interval_over(time) || self.urgency != Urgency::Periodic)
+                .then_some(self.urgency)
         }
+    }
+
+    #[inline]
+    fn is_interval_over(&self, time: Time) -> bool {
+        let waited_nanos = time.as_nanos().checked_sub(self.changed_at.as_nanos());
+        waited_nanos.is_some_and(|n| n >= u64::from(self.delay_ms) * 1_000_000)
     }
 
     /// A delegation whose interval exceeds `max_round_s` is in only some rounds, until it is due.
@@ -319,8 +332,9 @@ impl Schedule {
     }
 
     /// As `start_checkpoint`, for one that has only the holders' ranks.
-    pub fn start_fence(&mut self, index: DelegationIndex) {
+    pub fn start_fence(&mut self, index: DelegationIndex, now: Time) {
         let entry = &mut self.entries[index];
+        entry.is_postponed = entry.is_explicit || entry.is_interval_over(now);
         (entry.is_in_flight, entry.has_fence, entry.has_sent_fence) = (true, false, true);
         (entry.covers_silence, entry.explicit_refill_at) =
             (false, entry.explicit_refill_at + EXPLICIT_PERIOD);
@@ -409,7 +423,7 @@ impl Schedule {
         (entry.is_in_flight, entry.is_explicit) = (true, false);
         entry.covers_silence = entry.is_silent && entry.urgency == Urgency::Periodic;
         entry.has_sent_fence = std::mem::take(&mut entry.has_fence);
-        (entry.is_overdue, entry.missed_milliwrites) = (false, 0);
+        (entry.is_overdue, entry.is_postponed, entry.missed_milliwrites) = (false, false, 0);
         if matches!(urgency, Urgency::Explicit | Urgency::Fence) {
             entry.explicit_refill_at += EXPLICIT_PERIOD;
         }
