@@ -220,11 +220,19 @@ fn token_holder_sees_only_its_readable_records() {
 #[test]
 fn replays_onto_added_keys_after_a_crash_and_keeps_them_in_a_drain() {
     run_system(keep_defaults, async |system| {
+        let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
         let builder = system.client.delegate("match").keys(["ann"]).prefix("unit/").replay(true);
         let interval = std::time::Duration::from_secs(600);
         let game = builder.executor(EXECUTORS[0].to_string()).checkpoint_interval(interval).await?;
+        // The addition stays pending, so the replay crosses it.
+        interceptor.set_policy(Policy::DropCheckpoints);
         game.apply(Transaction::new().add("unit/1", 1)).await?;
-        let state = game.add_keys(["cy"]).transaction(Transaction::new().add("cy", 10)).await?;
+        let addition = game.add_keys(["cy"]).transaction(Transaction::new().add("cy", 10));
+        let addition = tokio::spawn(addition.into_future());
+        let state = wait_until("the added key", async || {
+            Ok(Some(game.read().await?).filter(|state| state.get_version("cy").is_some()))
+        })
+        .await?;
         let guarded = Transaction::new().expect_version("cy", state.get_version("cy").unwrap());
         game.apply(guarded.transfer("cy", "unit/1", 3)).await?;
         let guarded = Transaction::new()
@@ -237,9 +245,12 @@ fn replays_onto_added_keys_after_a_crash_and_keeps_them_in_a_drain() {
         })
         .await?;
         game.request_checkpoint();
-        timeout(TIMEOUT, applied.committed()).await??;
+        let first_number = applied.delegation;
+        assert_ne!(timeout(TIMEOUT, applied.committed()).await??.delegation, first_number);
+        timeout(TIMEOUT, addition).await???;
 
         let old_lease = system.find_lease(EXECUTORS[1]).await?;
+        interceptor.set_policy(Policy::Forward);
         system.restart_node(EXECUTORS[0])?;
         wait_until("a second lease", async || system.find_lease(EXECUTORS[0]).await.map(Some))
             .await?;

@@ -38,15 +38,21 @@ async fn assert_balances(system: &System, expected: [u64; 2]) -> Result<()> {
 }
 
 async fn assert_open_refused(system: &System, assignment: Assignment) -> Result<()> {
-    // A restarted executor learns of its new lease later than the ledger shows it.
-    let probe = async || {
-        let result = RawChannel::open(system, EXECUTORS[0], assignment, Some(1)).await;
-        let code = result.err().unwrap().downcast::<Error>()?.get_code();
-        Ok((code != "unavailable").then_some(code))
-    };
-    let code = wait_until("a refusal by an executor with a lease", probe).await?;
+    let refusal = RawChannel::open(system, EXECUTORS[0], assignment, Some(1)).await.err().unwrap();
+    let code = refusal.downcast::<Error>()?.get_code();
     assert!(["stale_delegation", "lease_ended"].contains(&code), "{code}");
     Ok(())
+}
+
+/// A restarted executor learns of its new lease later than the ledger shows it.
+async fn wait_for_executor_lease(system: &System, assignment: Assignment) -> Result<()> {
+    let no_lease = Error::Unavailable("the executor has no lease".to_owned());
+    wait_until("the executor's lease", async || {
+        let result = RawChannel::open(system, EXECUTORS[0], assignment, Some(1)).await;
+        let refusal = result.err().expect("the executor opened a reverted delegation");
+        Ok((refusal.downcast_ref() != Some(&no_lease)).then_some(()))
+    })
+    .await
 }
 
 #[test]
@@ -97,6 +103,7 @@ fn check_missed_ownership_change(restarts: bool) {
         assert_eq!(payout.await??.delegation, first.number);
         if restarts {
             system.wait_for_new_lease(EXECUTORS[0], &lease).await?;
+            wait_for_executor_lease(system, second.assignment).await?;
             assert_open_refused(system, second.assignment).await?;
             assert!(system.wait_for_end(second.assignment.number).await?.1.is_reverted);
             assert!(fault_time.elapsed() <= WRITABLE_DEADLINE);

@@ -90,6 +90,7 @@ fn kept_state_omits_a_pending_late_fee_also_after_a_successor_or_the_outcome_set
         }
         let kept = ledger.find_checkpoint(delegation).unwrap();
         assert_eq!(*kept.records, *game.machine.get_records(), "is_resumed = {is_resumed}");
+        assert!(!kept.allows_replay, "is_resumed = {is_resumed}");
     }
 }
 
