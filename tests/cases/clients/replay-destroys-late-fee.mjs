@@ -10,7 +10,8 @@ import {
   Transaction,
   waitUntil,
 } from "../support/client-cluster.mjs";
-import { startJoin } from "../support/pending-join.mjs";
+import { isReverted, startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 function encodeInteger(value) {
   const bytes = new Uint8Array(8);
@@ -24,6 +25,7 @@ const PAYOUTS = {
   transfer: (guarded, pool, prize) => guarded.transfer(pool, prize, 50).delete(pool),
 };
 
+repeatUntilTriggered();
 await runCase([], async ({ cluster, client }) => {
   const matches = await Promise.all(
     Object.entries(PAYOUTS).map(async ([name, createPayout]) => {
@@ -54,6 +56,8 @@ await runCase([], async ({ cluster, client }) => {
     );
     game.acknowledgeRollback();
     await game.finish();
+    if (!isControl && !(await isReverted(payout)))
+      reportMissedTrigger("the checkpoint preceded the kill");
     const records = await client.read(keys);
     totals.push(
       keys.reduce((sum, key) => sum + records.getInteger(key) + records.getHeldCredit(key), 0n),

@@ -8,8 +8,10 @@ import {
   Transaction,
   waitUntil,
 } from "../support/client-cluster.mjs";
-import { startJoin } from "../support/pending-join.mjs";
+import { isReverted, startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase([], async ({ cluster, client }) => {
   const keys = ["pool", "prize", "wallet/cy"];
   await client.write(new Transaction().put("pool", "none").add("wallet/cy", 100));
@@ -20,7 +22,7 @@ await runCase([], async ({ cluster, client }) => {
     checkpointIntervalMs: 5000,
   });
   const events = recordEvents(game);
-  await game.apply(new Transaction().put("pool", new Uint8Array(8)));
+  const beforeJoin = await game.apply(new Transaction().put("pool", new Uint8Array(8)));
   await startJoin(game, "player/cy", {
     fees: [{ source: "wallet/cy", target: "pool", amount: 10 }],
   });
@@ -37,6 +39,8 @@ await runCase([], async ({ cluster, client }) => {
   }
   game.acknowledgeRollback();
   await game.finish();
+  if (!isControl && !(await isReverted(beforeJoin)))
+    reportMissedTrigger("the checkpoint preceded the kill");
   const records = await client.read(keys);
   const getBalance = (key) =>
     (records.getText(key) === "none" ? 0n : records.getInteger(key)) + records.getHeldCredit(key);

@@ -3,9 +3,12 @@
 // health. A copy that is kept from a read and a watch, as that page describes, must equal a read.
 // With --control a checkpoint commits between the join and the transaction.
 import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/program-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 const KEYS = ["game/health", "game/potion"];
 
+repeatUntilTriggered();
 await runCase(1, async (_, client) => {
   await client.write(new Transaction().put("game/health", "10").put("game/potion", "full"));
   const game = await client.delegate("match", { keys: ["game/health"] });
@@ -25,12 +28,14 @@ await runCase(1, async (_, client) => {
     return copy;
   });
 
-  await game.addKeys(["game/potion"]);
-  await sleep(3000);
+  const beforeJoin = await game.apply(new Transaction().put("game/health", "11"));
+  await startJoin(game, "game/potion");
   if (isControl) await (await game.apply(new Transaction().put("game/health", "9"))).committed;
-  await (
+  const deletion = await (
     await game.apply(new Transaction().delete("game/potion").put("game/health", "60"))
   ).committed;
+  if (!isControl && (await beforeJoin.committed).height !== deletion.height)
+    reportMissedTrigger("a checkpoint preceded the deletion");
   await (
     await game.apply(new Transaction().put("game/health", "59"))
   ).committed;

@@ -7,10 +7,12 @@ import {
   connect,
   enterNamespace,
   runMain,
-  sleep,
 } from "../support/process-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 enterNamespace();
+repeatUntilTriggered();
 await runMain(async (isControl) => {
   const cluster = await Cluster.create(1);
   await cluster.startNodes();
@@ -21,12 +23,15 @@ await runMain(async (isControl) => {
     keys.map((key) => client.write(new Transaction().put(key, new Uint8Array(60_000)))),
   );
   const game = await client.delegate("match", { keys: ["unit", ...(isControl ? keys : [])] });
-  if (!isControl) await game.addKeys(keys);
-  await sleep(10_000);
+  let hasCheckpoint = false;
+  const beforeJoin = await game.apply(new Transaction().put("unit", new Uint8Array(1)));
+  beforeJoin.committed.then(() => (hasCheckpoint = true));
+  if (!isControl) await startJoin(game, keys);
   const error = await game.apply(new Transaction().put("unit", new Uint8Array(100))).then(
     () => null,
     (it) => it,
   );
+  if (!isControl && hasCheckpoint) reportMissedTrigger("a checkpoint preceded the put");
   const direct = await client.write(new Transaction().put("other", new Uint8Array(60_000))).then(
     () => "succeeds",
     (it) => it.code,

@@ -2,8 +2,10 @@
 // again, to another balance and with the same version, so a guard from the lost state holds.
 // With --control, the fee is paid by a transaction on the executor instead.
 import { Transaction, isControl, runCase, waitUntil } from "../support/dev-cluster.mjs";
-import { startJoin } from "../support/pending-join.mjs";
+import { isReverted, startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase(
   "a version of the lost state does not match on the successor",
   [],
@@ -19,7 +21,7 @@ await runCase(
     const game = await client.delegate("match/1", options);
     const { executor, assignment } = await client.getDelegation("match/1");
 
-    await game.apply(new Transaction().transfer("wallet/ann", "pool", 300));
+    const beforeJoin = await game.apply(new Transaction().transfer("wallet/ann", "pool", 300));
     if (isControl) await game.apply(new Transaction().transfer("wallet/ann", "pool", 10));
     else
       await startJoin(game, "player/cy", {
@@ -28,7 +30,11 @@ await runCase(
     const lost = await game.read();
     cluster.signalNode(executor, "SIGKILL");
     await waitUntil("a successor", () => game.number !== assignment.number);
-    if (!game.acknowledgeRollback()) throw new Error("the checkpoint preceded the kill");
+    if (!(await isReverted(beforeJoin))) {
+      reportMissedTrigger("the checkpoint preceded the kill");
+      return [];
+    }
+    if (!game.acknowledgeRollback()) throw new Error("the handle reported no rollback");
     const kept = await game.read();
     const describe = (state) =>
       `${state.getInteger("pool")} at version ${state.getVersion("pool")}`;

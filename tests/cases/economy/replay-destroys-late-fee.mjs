@@ -3,7 +3,9 @@
 // With --control, the executor is not killed.
 import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
 import { startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase("the replay keeps the late fee", [], async ({ cluster, client }) => {
   await client.write(new Transaction().add("wallet/cy", 100).add("pool", 50));
   const options = { keys: ["pool", "wallet/ann"], replay: true, checkpointIntervalMs: 10_000 };
@@ -30,7 +32,7 @@ await runCase("the replay keeps the late fee", [], async ({ cluster, client }) =
   );
   game.acknowledgeRollback();
   await game.finish();
-  if (!isControl && events.length === 0) throw new Error("the checkpoint preceded the kill");
+  if (!isControl && events.length === 0) reportMissedTrigger("the checkpoint preceded the kill");
 
   const keys = ["wallet/cy", "wallet/ann", "pool"];
   const records = await client.read(keys);

@@ -2,7 +2,10 @@
 // addition, is never reported as changed. A copy that follows a watch then has the item twice.
 // With --control, another checkpoint covers the addition before the deletion.
 import { Transaction, isControl, runCase, waitUntil } from "../support/dev-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase("both watches report the deletion of an added record", [], async ({ client }) => {
   const keys = ["item/ann/sword", "item/cy/sword"];
   await client.write(new Transaction().put("item/cy/sword", "sword-1"));
@@ -20,10 +23,13 @@ await runCase("both watches report the deletion of an added record", [], async (
     return copy;
   });
 
-  await game.addKeys(["item/cy/sword"]);
+  const beforeJoin = await game.apply(new Transaction().put("turn", "0"));
+  await startJoin(game, "item/cy/sword");
   if (isControl) await (await game.apply(new Transaction().put("turn", "1"))).committed;
   const move = new Transaction().delete("item/cy/sword").put("item/ann/sword", "sword-1");
   const { height } = await (await game.apply(move)).committed;
+  if (!isControl && (await beforeJoin.committed).height !== height)
+    reportMissedTrigger("a checkpoint preceded the deletion");
   await waitUntil("the watches pass the commit", () =>
     copies.every((it) => it.height >= height + 10),
   );

@@ -1,21 +1,39 @@
 // An anonymous query must not take memory far beyond the listener's 512 MiB.
 // Three connections each ask for one delegation 4,096 times, with its keys, in a request of 4 KB.
 // Trigger: the delegation has a key that no checkpoint covers yet. With --control, none is added.
-import { isControl, runCase, sleep, waitUntil } from "../support/principal-cluster.mjs";
+import {
+  Transaction,
+  isControl,
+  runCase,
+  sleep,
+  waitUntil,
+} from "../support/principal-cluster.mjs";
 import { Connection, encode, encodeList } from "../support/wire.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase("the node's peak memory grew by less than 512 MiB", async (cluster) => {
   const owner = await cluster.connect();
   const match = await owner.delegate("match", {
     keys: Array.from({ length: 1000 }, (_, index) => `unit/${index}/`.padEnd(256, "x")),
   });
-  if (!isControl) await match.addKeys(["player/late"]);
   const connections = await Promise.all(
     [0, 1, 2].map(() =>
       Connection.open(cluster.getNode("ledger-2").address, cluster.profile.chainId),
     ),
   );
   await sleep(1000);
+  if (!isControl) {
+    // A paused executor sends no checkpoint, so the addition stays pending until the lease expires.
+    const { executor } = await owner.getDelegation(match.number);
+    process.kill(cluster.getNode(executor).pid, "SIGSTOP");
+    const transaction = new Transaction().put("player/late", "joined");
+    match.addKeys(["player/late"], { transaction }).catch(() => {});
+    await waitUntil("ledger-2 has the addition", 30_000, async () => {
+      const { records } = await cluster.getJson("/v1/records/list?prefix=player/", undefined, 1);
+      return records?.length > 0 || (await owner.getDelegation(match.number)).end;
+    });
+  }
   const before = cluster.getPeakMebibytes("ledger-2");
   for (const connection of connections) {
     connection.takeInput();
@@ -27,6 +45,8 @@ await runCase("the node's peak memory grew by less than 512 MiB", async (cluster
     connections.every(({ payloads }) => payloads.length),
   );
   const after = cluster.getPeakMebibytes("ledger-2");
+  if ((await owner.getDelegation(match.number)).end)
+    reportMissedTrigger("the lease expired before the answers");
   const summary = `12 KB of anonymous queries took the node's peak resident memory from ${before} to ${after} MiB`;
   console.log(summary);
   return after - before > 512 ? [summary] : [];

@@ -2,7 +2,10 @@
 // Trigger: an item joins a match, and moves to another key before the next checkpoint. With --control,
 // a checkpoint commits in between. No record is private, and nothing fails.
 import { Transaction, isControl, runCase, waitUntil } from "../support/principal-cluster.mjs";
+import { startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase("the watched copies equal the ledger", async (cluster) => {
   const owner = await cluster.connect();
   await owner.write(new Transaction().put("item/ann", "sword"));
@@ -39,11 +42,14 @@ await runCase("the watched copies equal the ledger", async (cluster) => {
     }
   })(createCopy("SDK"));
 
-  await match.addKeys(["item/ann"]);
+  const beforeJoin = await match.apply(new Transaction().add("tick", 1));
+  await startJoin(match, "item/ann");
   if (isControl) await (await match.apply(new Transaction().add("tick", 1))).committed;
-  await (
+  const deletion = await (
     await match.apply(new Transaction().delete("item/ann").put("item/bob", "sword"))
   ).committed;
+  if (!isControl && (await beforeJoin.committed).height !== deletion.height)
+    reportMissedTrigger("a checkpoint preceded the deletion");
   for (let round = 0; round < 3; round++)
     await (
       await match.apply(new Transaction().add("tick", 1))

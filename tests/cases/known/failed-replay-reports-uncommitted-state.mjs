@@ -2,7 +2,10 @@
 // replay fail. The rollback's state then has the first one, which is uncommitted, and a second crash removes it.
 // --control uses autoResume instead of replay.
 import { Transaction, isControl, runCase, withTimeout } from "../support/program-cluster.mjs";
+import { isReverted, startJoin } from "../support/pending-join.mjs";
+import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
+repeatUntilTriggered();
 await runCase(3, async (cluster, client) => {
   await client.write(new Transaction().add("wallet", 100).add("pool", 50).add("score", 1));
   const game = await client.delegate("match", {
@@ -11,13 +14,8 @@ await runCase(3, async (cluster, client) => {
     autoResume: true,
     checkpointIntervalMs: 60000,
   });
-  const killExecutor = async () => {
-    const { executor } = await client.getDelegation("match");
-    cluster.signalNode(
-      cluster.executors.find((node) => node.name === executor),
-      "SIGKILL",
-    );
-  };
+  const findExecutor = async () => cluster.getNode((await client.getDelegation("match")).executor);
+  const firstExecutor = await findExecutor();
   const first = await game.apply(new Transaction().add("score", 10));
   const firstOutcome = first.committed.then(
     () => "committed",
@@ -28,16 +26,17 @@ await runCase(3, async (cluster, client) => {
       .expectValue("pool", new Uint8Array(new BigUint64Array([50n]).buffer))
       .add("score", 100),
   );
-  await game.addKeys(["player"], { fees: [{ source: "wallet", target: "pool", amount: 10 }] });
-  await killExecutor();
+  await startJoin(game, "player", { fees: [{ source: "wallet", target: "pool", amount: 10 }] });
+  cluster.signalNode(firstExecutor, "SIGKILL");
   const error = await second.committed.then(
     () => undefined,
     (it) => it,
   );
+  if (!(await isReverted(second))) reportMissedTrigger("the checkpoint preceded the kill");
   if (!error) return [true, "the replay committed"];
   const keptScore = error.state.getInteger("score");
   const ledgerScore = (await client.read(["score"])).getInteger("score");
-  await killExecutor();
+  cluster.signalNode(await findExecutor(), "SIGKILL");
   game.revoke().catch(() => {});
   const outcome = await withTimeout(firstOutcome, 30000);
   const finalScore = (await client.read(["score"])).getInteger("score");
