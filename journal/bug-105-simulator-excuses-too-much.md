@@ -15,12 +15,41 @@
 
 Sweeps with these checks, most of them with three faults selected by `--faults`, found bugs 185 to 189.
 
+A second review narrowed these. They pass the 48 seeds of CI and seeds 700000 to 700499.
+
+| It excused | Now |
+|---|---|
+| A revoked delegation's revert after one refused checkpoint since the revoke | Only a refusal in the last 10 blocks |
+| The same after one sample without credit | 10 blocks without credit |
+| Two pauses less than 0.4 s apart, as one | Only if the process did not run between them |
+| The removal of a partner after any fault that targeted it | Only after its failure, its drain, or a cut between the two |
+| A short pause, or a link fault that leaves a route, as a later failure | Only a fault that made the executor unhealthy |
+| No P4 deadline without an owner's handle, or beside a paused or detached writer | Any running, attached writer reports, and only those count as connected |
+
 ## What remains excused
 
-- Random delays of up to 2.5 s in each direction make an executor unhealthy. Without that exemption, 8 of 200 runs with only this fault lose a lease. Such a round trip
-  exceeds the 3 s of a pause, and no lease that meets P4 can survive it.
-- Two pauses less than 0.4 s apart count as one.
-- A revoked delegation may revert beside a healthy standby if its primary's link is saturated. Without that, 2 of 200 runs with only slow links fail. That is bug 62,
-  although the check measures the link and not the delegation's own bytes.
+| Exemption | Where | Without it |
+|---|---|---|
+| Random delays of up to 2.5 s in each direction make an executor unhealthy. No assumption says so. Such a round trip exceeds the 3 s of a pause. | `delay_connections`, `record_path_faults` | 1 of 64 runs of `--faults connection_delay` loses a lease (seed 710005). An earlier sweep lost 8 of 200. |
+| A revoked delegation may revert, also beside a healthy standby, if any bytes waited on its executor's link, in either direction, in 10 blocks. Bug 62 covers only its own uncommitted bytes. | `check_hand_back`, `has_ledger_backlog` | Counting only the upload, and only pauses of 3 s: 1 of 64 runs of `--faults executor_pause,executor_slow_link,cut_from_leader` fails (seed 710060: the executor is still downloading the grant). With no exemption, 2 of 200 runs with only slow links failed. Counting only the delegation's own bytes was not tried. |
+| A refused checkpoint in the last 10 blocks excuses a revoked delegation's revert, also beside a healthy standby. | `check_hand_back` | Not tried |
+| 10 blocks without credit excuse a revoked delegation's revert, also beside a healthy standby. | `check_hand_back` | If P6 still applies, 2 of 80 runs of `--faults executor_credit_loss,executor_pause,cut_from_clients` fail (seeds 710056 and 710077). |
+| A pause of any length after a revoke counts as a failure, also for the standby. | `record_path_faults` | Counting only pauses of 3 s: 1 of 80 runs of `--faults executor_pause,executor_slow_link,executor_cut_from_leader` fails (seed 710012: pauses of 2.2 s and 0.6 s, and a link of 8 kB/s). |
+| One sample without a route to the leader, at any time since the revoke, counts as a failure. So does a fault of the standby that ended before the deadline. | `check_hand_back` | Not tried |
+| A partner's failure or drain, or a cut between the two, excuses its removal for 6 s after its end. | `check_partner_removal` | Not tried |
+| Random delays that continue after a partner's removal count as a later failure. That is bug 68. | `check_partner_removal` | `history/standby-under-intermittent-delays` shows it. |
+| Nothing is asserted about a revert after a detachment that the primary did not request. | `check_partner_removal` | Not tried |
+| The executor may revoke a writer's match for 20 blocks after a cut, a pause, congestion or random delays on its path, and may decide late after any delay on its link to the ledger. | `check_automatic_revokes`, `check_refusal_response` | Not tried |
+
+The patch that tried these removes `mark_executor` from `delay_connections`. In `check_hand_back`, it counts only the blocks in which a link with `senders == own` had a backlog,
+treats 10 blocks without credit as a failure of that executor alone, and records a failure only without a route, after a kill, or in a pause whose whole duration is 3 s or more.
+A change of the logic changes what a seed does, so the counts repeat more reliably than the seeds.
+
+## An open failure
+
+Seed 710058 with the faults of the second row fails with the earlier checks too: `P5: healthy executor-14 does not return revoked delegation 26`. On a link of 8 kB/s, a commit that
+began 9 blocks before the revoke restarts on another node, and is never executed. The final checkpoint reaches a follower 10 blocks after the revoke, and no block includes it.
+The likely cause, not confirmed: `client_cut_from_leader` also drops messages between ledger nodes, and the executor does not repeat a forwarded upload whose part, confirmation or
+`UploadedCommit` was lost within the 5 blocks that remain.
 
 **Tests.** `adds_only_the_duration_of_each_election_after_the_first`, and the injected bug `report-ignored`.

@@ -154,7 +154,7 @@ impl Run {
             .filter_map(|index| world.processes[index].get_executor()?.engine.get_lease_id())
             .collect();
         let mut writers = Vec::new();
-        for client in CLIENTS {
+        for client in CLIENTS.filter(|&client| world.processes[client].is_running()) {
             if let Program::Client(node) = &world.processes[client].program {
                 writers.extend(node.workload.iterate_writers(is_responsive(client)));
             }

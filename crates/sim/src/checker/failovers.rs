@@ -1,7 +1,7 @@
 //! P6: while a delegation has an attached standby, the failure of one of its two executors rolls
 //! nothing back. That includes a failed executor that removes its healthy partner from the group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leasehold_protocol::{
@@ -20,8 +20,11 @@ pub struct ExecutorFault {
     pub executors: Vec<ProcessIndex>,
     pub start_time: Time,
     pub end_time: Time,
-    /// It can cost its executors their leases.
-    pub is_failure: bool,
+    /// The executors that it has made unhealthy so far.
+    pub failed_executors: BTreeSet<ProcessIndex>,
+    /// The sender and the receiver of each link that it blocks.
+    pub blocked_links: Vec<[ProcessIndex; 2]>,
+    pub is_drain: bool,
     /// It delays each message at random, so an executor can look healthy and fail later.
     pub is_intermittent: bool,
 }
@@ -46,6 +49,15 @@ impl FailoverHistory {
             self.request_times
                 .entry((executor, change.group, change.epoch))
                 .or_insert((now, change.action));
+        }
+    }
+
+    /// The fault of `executor` that ends at `end_time` has made it unhealthy.
+    pub fn record_failure(&mut self, executor: ProcessIndex, end_time: Time) {
+        for fault in &mut self.faults {
+            if fault.end_time == end_time && fault.executors.contains(&executor) {
+                fault.failed_executors.insert(executor);
+            }
         }
     }
 
@@ -75,9 +87,15 @@ impl FailoverHistory {
         let is_cause = |fault: &ExecutorFault| {
             let is_partner_fault = fault.start_time <= request_time
                 && fault.end_time > request_time - FAULT_EFFECT_DURATION
-                && executors.iter().any(|it| *it != failed && fault.executors.contains(it));
-            let is_later_failure = fault.is_failure
-                && fault.executors.contains(&failed)
+                && executors.iter().any(|&partner| {
+                    partner != failed
+                        && fault.executors.contains(&partner)
+                        && (fault.failed_executors.contains(&partner)
+                            || fault.is_drain
+                            || fault.blocked_links.contains(&[failed, partner])
+                            || fault.blocked_links.contains(&[partner, failed]))
+                });
+            let is_later_failure = fault.failed_executors.contains(&failed)
                 && (fault.start_time > request_time
                     || (fault.is_intermittent && fault.end_time > request_time));
             is_partner_fault || is_later_failure

@@ -38,8 +38,17 @@ pub struct RevokeHistory {
     held_leases: BTreeMap<ProcessIndex, Option<LeaseId>>,
     /// The heights at which bytes waited on each executor's link to the ledger.
     backlog_heights: BTreeSet<(ProcessIndex, Height)>,
-    /// The last height at which each executor got no credit, as from an overloaded ledger.
-    overload_heights: BTreeMap<ProcessIndex, Height>,
+    /// The heights at which each executor got no credit, as from an overloaded ledger.
+    overload_heights: BTreeSet<(ProcessIndex, Height)>,
+}
+
+/// Counts the entries of `executor` in `heights` from `start_height` on.
+fn count_blocks(
+    heights: &BTreeSet<(ProcessIndex, Height)>,
+    executor: ProcessIndex,
+    start_height: Height,
+) -> u64 {
+    heights.range((executor, start_height)..(executor + 1, Height::ZERO)).count() as u64
 }
 
 impl RevokeHistory {
@@ -81,18 +90,14 @@ impl RevokeHistory {
         self.backlog_heights.insert((executor, height));
     }
 
-    fn count_backlog_blocks(&self, executor: ProcessIndex, start_height: Height) -> u64 {
-        self.backlog_heights.range((executor, start_height)..(executor + 1, Height::ZERO)).count()
-            as u64
-    }
-
     /// Whether a fault or a backlog has delayed the executor's messages to the ledger at all.
     fn has_delay_since(&self, executor: ProcessIndex, height: Height) -> bool {
-        self.has_outage_since(executor, height) || self.count_backlog_blocks(executor, height) > 0
+        self.has_outage_since(executor, height)
+            || count_blocks(&self.backlog_heights, executor, height) > 0
     }
 
     pub fn record_overload(&mut self, executor: ProcessIndex, height: Height) {
-        self.overload_heights.insert(executor, height);
+        self.overload_heights.insert((executor, height));
     }
 
     pub fn record_outage(&mut self, executor: ProcessIndex, height: Height) {
@@ -126,11 +131,15 @@ impl Checker {
         let revoked = super::find_delegation(self.get_state_at(revoke_height), number)
             .expect("the delegation existed at its revoke");
         let is_blocked = |name: &String| {
-            let (executor, revokes) = (parse_executor_name(name), &self.revokes);
-            revokes.overload_heights.get(&executor).is_some_and(|&last| last >= revoke_height)
-                || revokes.count_backlog_blocks(executor, revoke_height) >= HAND_BACK_BLOCKS
+            [&self.revokes.overload_heights, &self.revokes.backlog_heights].into_iter().any(
+                |heights| {
+                    count_blocks(heights, parse_executor_name(name), revoke_height)
+                        >= HAND_BACK_BLOCKS
+                },
+            )
         };
-        if self.refusals.has_refusal_since(number, revoke_height)
+        let refusal_height = revoke_height.max(self.get_height().saturating_sub(HAND_BACK_BLOCKS));
+        if self.refusals.has_refusal_since(number, refusal_height)
             || [&revoked.executor, &info.executor].into_iter().any(is_blocked)
         {
             return;

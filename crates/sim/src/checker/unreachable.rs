@@ -14,7 +14,7 @@ pub struct UnreachableHistory {
     deadlines: BTreeMap<(DelegationNumber, ProcessIndex), Deadline>,
 }
 
-/// A writer's handle, as its client sees it.
+/// An attached writer's handle, as its running client sees it.
 pub struct WriterState {
     pub client: ProcessIndex,
     pub origin: DelegationNumber,

@@ -15,9 +15,6 @@ use crate::world::World;
 
 const MIN_DROP_INTERVAL: Duration = Duration::from_secs(3);
 
-/// Two pauses count as one if the time between them is too short for a renewal.
-const MIN_PAUSE_INTERVAL: Duration = Duration::from_millis(400);
-
 /// Returns `None` if the fault has no target at present.
 pub(super) type StartFault = fn(&mut Faults, &mut World) -> Option<()>;
 
@@ -104,7 +101,8 @@ impl Faults {
         world.context.write_trace(index, format_args!("pause"));
         world.pause_process(index);
         let now = world.context.now;
-        let previous = self.pauses.get(&index).filter(|it| now < it.end + MIN_PAUSE_INTERVAL);
+        // A pause that starts at the instant of a resume continues the previous one.
+        let previous = self.pauses.get(&index).filter(|it| it.end == now);
         self.pauses.insert(index, previous.map_or(now, |it| it.start)..now);
         self.add_undo(Undo::Resume(index))
     }

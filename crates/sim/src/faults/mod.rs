@@ -5,7 +5,7 @@ mod executors;
 mod kinds;
 mod ledger;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -113,12 +113,23 @@ impl Faults {
         if start(self, world).is_some() {
             world.context.increment_counter(name);
             let (executors, start_time) = (self.targets.clone(), world.context.now);
-            let is_failure = (self.undos[undo_count..].iter()).any(|(_, undo)| {
-                matches!(undo, Undo::EndExecutorFault(_) | Undo::EndLinkFault(_) | Undo::Resume(_))
-            });
             let (end_time, is_intermittent) = (self.end_time, name == "fault.connection_delay");
-            let fault =
-                ExecutorFault { executors, start_time, end_time, is_failure, is_intermittent };
+            let mut fault = ExecutorFault {
+                executors,
+                start_time,
+                end_time,
+                failed_executors: BTreeSet::new(),
+                blocked_links: Vec::new(),
+                is_drain: name == "fault.executor_drain",
+                is_intermittent,
+            };
+            for (_, undo) in &self.undos[undo_count..] {
+                match *undo {
+                    Undo::EndExecutorFault(index) => _ = fault.failed_executors.insert(index),
+                    Undo::Unblock(from, to) => fault.blocked_links.push([from, to]),
+                    _ => {}
+                }
+            }
             world.context.checker.failovers.faults.push(fault);
         }
         self.targets.clear();
@@ -137,7 +148,7 @@ impl Faults {
                 !node.disk.log.is_corrupt && checker.has_commit_after(&node.disk.log, *commit_index)
             })
         });
-        for (_, undo) in &self.undos {
+        for (end_time, undo) in &self.undos {
             let executor = match *undo {
                 Undo::EndExecutorFault(executor) => executor,
                 Undo::EndLinkFault(executor) if !world.can_reach_ledger(executor) => executor,
@@ -152,6 +163,7 @@ impl Faults {
                 _ => continue,
             };
             world.context.checker.record_executor_fault(executor);
+            world.context.checker.failovers.record_failure(executor, *end_time);
         }
         while let Some(position) = self.undos.iter().position(|(end_time, _)| *end_time <= time) {
             let (_, undo) = self.undos.remove(position);

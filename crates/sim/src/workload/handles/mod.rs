@@ -131,19 +131,19 @@ impl Workload {
 
     /// `can_report` says that this client runs and reaches the ledger.
     pub fn iterate_writers(&self, can_report: bool) -> impl Iterator<Item = WriterState> {
-        self.handles.iter().filter(|(_, it)| it.is_writer).filter_map(move |(&id, handle)| {
-            let assignment = self.core.get_started(id)?.assignment;
-            let is_reporting = can_report
-                && handle.is_owner
-                && handle.has_opened
-                && !handle.is_detached
-                && self.core.get_connection_state(id) != ConnectionState::Disconnected;
-            Some(WriterState {
-                client: self.process,
-                origin: assignment.origin,
-                reported_delegation: is_reporting.then_some(assignment.number),
-            })
-        })
+        self.handles.iter().filter(|(_, it)| it.is_writer && !it.is_detached).filter_map(
+            move |(&id, handle)| {
+                let assignment = self.core.get_started(id)?.assignment;
+                let is_reporting = can_report
+                    && handle.has_opened
+                    && self.core.get_connection_state(id) != ConnectionState::Disconnected;
+                Some(WriterState {
+                    client: self.process,
+                    origin: assignment.origin,
+                    reported_delegation: is_reporting.then_some(assignment.number),
+                })
+            },
+        )
     }
 
     /// Some requests overlap a live match, and are refused.
