@@ -1,6 +1,7 @@
 //! Keys that enter and leave a live delegation.
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use leasehold_client::{
     Delegation, Event, EventStream, ReadOptions, Rule, State, TokenOptions, Transaction,
 };
@@ -61,21 +62,16 @@ fn add_keys_succeeds_only_when_a_checkpoint_has_the_addition() {
 }
 
 #[test]
-fn committed_join_has_a_definite_result_beside_a_finish() {
+fn join_that_has_committed_is_not_refused_after_the_release_of_its_key() {
     run_system(keep_defaults, async |system| {
-        let events = system.client.create_event_stream();
         let game = system.client.delegate("match").keys(["ann"]).await?;
-        let token = game.issue_observer_token(TIMEOUT)?;
-        let _observer = system.client.join(&token).subscribe().events(&events, 0).await?;
-        let finish = async {
-            while !matches!(timeout(TIMEOUT, events.next_event()).await?, (_, Event::Update(_))) {}
-            anyhow::Ok(game.finish(Transaction::new()).await?)
-        };
-        let (joined, finished) = tokio::join!(game.add_keys(["cy"]).into_future(), finish);
-        finished?;
-        if joined.is_err() {
-            assert_eq!(get_error_code(joined), "already_added");
-        }
+        // The call is polled only until it has submitted its request, so the release precedes its read.
+        let mut addition = game.add_keys(["cy"]).into_future();
+        assert!((&mut addition).now_or_never().is_none());
+        let find_key = async || Ok(game.read().await?.key_table.find_key("cy"));
+        wait_until("the added key", find_key).await?;
+        game.release_keys(["cy"]).await?;
+        assert_eq!(get_error_code(addition.await), "outcome_unknown");
         Ok(())
     });
 }

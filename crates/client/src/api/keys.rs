@@ -149,11 +149,18 @@ impl AdditionBuilder {
         handle.check_admission().or_else(|it| if is_final_end(&it) { Ok(()) } else { Err(it) })?;
         let (delegation, added_keys) = (handle.get_number(), keys.clone());
         let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };
+        let mut known_count = 0;
+        handle.use_readable_check(|_, (table, _)| {
+            known_count = table.get_addition_count();
+            Ok(())
+        })?;
         let submitted = handle.get_client().submit(Body::AddKeys(request)).await?;
         let Effect::KeysAdded { delegation, addition_count } = submitted.effect else {
             return Err(Error::unexpected_response());
         };
-        let state = wait_for_addition(&handle, (delegation, addition_count), &added_keys).await?;
+        let is_repetition = addition_count <= known_count;
+        let addition = (delegation, addition_count);
+        let state = wait_for_addition(&handle, addition, &added_keys, is_repetition).await?;
         handle.use_readable_check(|check, (table, _)| {
             check.added_table = Some(table.clone());
             Ok(())
@@ -168,6 +175,7 @@ async fn wait_for_addition(
     handle: &Delegation,
     (delegation, addition): (DelegationNumber, u32),
     keys: &KeyList,
+    is_repetition: bool,
 ) -> Result<Arc<State>> {
     let client = handle.get_client();
     let (deadline, mut delay) =
@@ -200,9 +208,13 @@ async fn wait_for_addition(
                 Some(error) => {
                     describe_unusable(&format!("they joined and paid, but then {error}"))
                 }
-                None => {
+                // A refusal says that this call had no effect.
+                None if is_repetition => {
                     let key = keys.get_key(0).to_owned();
                     protocol::Error::AlreadyAdded { delegation, key }.into()
+                }
+                None => {
+                    describe_unusable("they joined and paid, but were then released or returned")
                 }
             });
         }
