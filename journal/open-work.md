@@ -27,6 +27,7 @@ Read or seen once, without a case.
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
 - Without `O_TMPFILE`, a `backup` that is interrupted during its final copy leaves its temporary file.
+- On `309e413d`, simulator seed 410413 returns records after 15.1 s (P4), and seed 411059 reverts a delegation whose faulty executor had removed its partner (P6). Neither was traced, and later commits change their runs.
 - Fenced holders got `invalid` instead of `displaced` 4 times in seed 336 of the independent check, and never in 256 displacements without faults.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
@@ -46,7 +47,7 @@ Read or seen once, without a case.
 
 ## Checks that are weaker than they should be
 
-- The simulator has [three exemptions](bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
+- The simulator has [exemptions](bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
 - CI ignores the result of each case that `tests/cases/expected-failures.txt` marks as intermittent, also for fixed bugs.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 
