@@ -25,3 +25,22 @@ All 12 reports are valid and pass, with no violation, revert or lost tick.
 Three runs resolve no cost. The two outliers, 10.0 ms and 3.8 ms, are from the runs that waited longest for the host's processors.
 
 These runs have fast disks and no delay between voters. At a round trip of 400 ms, the fix of bug 96 doubles the block time.
+
+## `f2075df4`
+
+No run had a violation or a healthy revert. The host was contended in the first two rounds, so 8 of the 18 runs are invalid. Each cell has the valid runs, and then all three.
+
+| Scenario | Figure | `310bec8` | `f2075df4` |
+|---|---|---|---|
+| `trace-struct` | Valid runs, and those that pass | 1, 0 | 1, 0 |
+| | p99 commit lag (limit 0.8 s) | 0.84 s; up to 1.75 s | 0.95 s; up to 2.28 s |
+| | p99 ack | 3.1 ms; up to 25 ms | 2.9 ms; up to 216 ms |
+| `one-core` | Valid runs, and those that pass | 3, 1 | 2, 2 |
+| | p99 ack (limit 5 ms) | 1.9 to 11.1 ms | 2.4 to 4.4 ms; up to 885 ms |
+| | Executor cores | 0.74 to 0.89 | 0.79 to 0.86; up to 0.97 |
+| `peak-joins` | Valid runs, and those that pass | 1, 1 | 2, 0 |
+| | p99 join (limit 1.0 s) | 0.70 s; up to 0.87 s | **1.16 to 1.18 s**; up to 1.42 s |
+| | p99 commit lag | 6.03 s; up to 6.23 s | 6.09 s; up to 6.29 s |
+
+A join now waits for its checkpoint (bug 148), so `peak-joins` misses its limit. In the one quiet round, executors used 4 to 8% more processor time.
+That and the lag of `trace-struct` rest on one pair of runs each.
