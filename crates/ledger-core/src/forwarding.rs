@@ -3,6 +3,9 @@
 //!
 //! That node's session has authenticated the sender and verified its signatures. Responses are
 //! addressed by lease or by relay ID, because a node reuses its connection IDs after a restart.
+//!
+//! Messages between nodes can be lost. Commits with checkpoints travel in an ordered stream that
+//! repairs this. Submissions are repeated by `Relays`, and the rest periodically by their senders.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,11 +13,12 @@ use bytes::Bytes;
 use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value, encode_value};
 use leasehold_protocol::{
-    DelegationNumber, Demand, Error, LeaseId, NodeIndex, SignedTransaction, TransactionId,
+    DelegationNumber, Demand, Error, LeaseId, NodeIndex, SignedTransaction, Time, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::leader::{confirm_upload, refuse_request, report_undecided};
+use crate::ordered_stream::{Acknowledgement, Segment, StreamReceiver, StreamSender};
 use crate::relay::{Arrival, RelayedRequests, Relays};
 use crate::uploads::Uploads;
 use crate::{Command, ConnectionId, Output, Requester, View};
@@ -22,18 +26,36 @@ use crate::{Command, ConnectionId, Output, Requester, View};
 /// The leader's ID for a sender behind another node has this bit, that node and the lease.
 const FORWARDED_FLAG: ConnectionId = 1 << 63;
 const LEASE_BITS: u32 = 63 - NodeIndex::BITS;
-/// Marks the messages of submissions. Lease IDs start at 1.
+/// Marks the messages of submissions and of the ordered stream. Lease IDs start at 1.
 const NO_LEASE: LeaseId = LeaseId(0);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
     Demand(Demand),
-    Commit { request: RequestId, transaction: Bytes, is_renewal: bool },
+    Commit {
+        request: RequestId,
+        transaction: Bytes,
+        is_renewal: bool,
+    },
     Response(LedgerResponse),
-    Submit { request: RequestId, term: Term, transaction: Bytes },
-    Upload { request: RequestId, part: Option<(u32, Bytes)> },
-    UploadedCommit { request: RequestId, id: TransactionId, is_renewal: bool },
+    Submit {
+        request: RequestId,
+        term: Term,
+        transaction: Bytes,
+    },
+    Upload {
+        request: RequestId,
+        part: Option<(u32, Bytes)>,
+    },
+    UploadedCommit {
+        request: RequestId,
+        id: TransactionId,
+        is_renewal: bool,
+    },
     ReportUnreachable(DelegationNumber),
+    /// Its payload is another message, with its lease.
+    Segment(Segment),
+    Acknowledgement(Acknowledgement),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is handled at once and never stored")]
@@ -49,13 +71,20 @@ pub(crate) struct Forwarder {
     relays: Relays,
     relayed: RelayedRequests,
     uploads: Uploads,
+    sender: StreamSender,
+    receiver: StreamReceiver,
 }
 
 impl Forwarder {
     /// Returns `None` for a command that is not forwarded. The leader needs no `Detach`, because
     /// an unused credit cancels the demand.
-    pub fn forward_command(&mut self, view: &View, command: &Command) -> Option<Output> {
-        let leader = view.leader.filter(|leader| *leader != view.node)?;
+    pub fn forward_command(
+        &mut self,
+        now: Time,
+        view: &View,
+        command: &Command,
+    ) -> Option<Vec<Output>> {
+        let leader = find_other_leader(view)?;
         let (connection, lease, message) = match command {
             Command::Demand { connection, lease, demand } => {
                 (*connection, *lease, Message::Demand(demand.clone()))
@@ -80,32 +109,69 @@ impl Forwarder {
             &Command::Submit { requester, principal, ref transaction } => {
                 let target = self.relays.get_target()?;
                 if let Err(error) = self.relays.charge_request(view, principal, transaction) {
-                    return Some(refuse_request(requester, error));
+                    return Some(vec![refuse_request(requester, error)]);
                 }
-                return Some(
-                    match self.relays.add_request(requester, transaction, view.get_height()) {
-                        Ok(request) => encode_submission(target, request, transaction),
-                        Err(error) => refuse_request(requester, error),
-                    },
-                );
+                return Some(vec![match self.relays.add_request(
+                    requester,
+                    transaction,
+                    view.get_height(),
+                ) {
+                    Ok(request) => encode_submission(target, request, transaction),
+                    Err(error) => refuse_request(requester, error),
+                }]);
             }
             &Command::ReportUnreachable { lease, number } => {
-                return Some(encode_message(leader, lease, Message::ReportUnreachable(number)));
+                return Some(vec![encode_message(
+                    leader,
+                    lease,
+                    Message::ReportUnreachable(number),
+                )]);
             }
             Command::Detach { .. } => return None,
         };
         self.connections.insert(lease, connection);
-        Some(encode_message(leader, lease, message))
+        let requester = match message {
+            Message::Upload { request, .. } => Some(Requester { connection, request }),
+            Message::Commit { is_renewal: false, .. } | Message::UploadedCommit { .. } => None,
+            // A renewal or a demand must not wait behind an upload.
+            _ => return Some(vec![encode_message(leader, lease, message)]),
+        };
+        self.sender.push_payload(now, encode_value(&(lease, message)).into(), requester);
+        Some(self.take_segments(leader))
     }
 
-    /// Returns `None` if the message is obsolete.
+    fn take_segments(&mut self, leader: NodeIndex) -> Vec<Output> {
+        let segments = std::iter::from_fn(|| self.sender.poll_segment());
+        segments.map(|segment| encode_segment(leader, segment)).collect()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.sender.get_deadline()
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, view: &View) -> Option<Output> {
+        let probe = self.sender.handle_timeout(now)?;
+        Some(encode_segment(find_other_leader(view)?, probe))
+    }
+
+    /// Returns `None` if the message is obsolete, or needs no more than `outputs`.
     pub fn receive_message(
         &mut self,
+        now: Time,
         view: &View,
         from: NodeIndex,
         data: &[u8],
+        outputs: &mut VecDeque<Output>,
     ) -> Result<Option<Received>, Error> {
-        let (lease, message): (LeaseId, Message) = decode_value(data)?;
+        let (lease, message) = match decode_value(data)? {
+            (_, Message::Segment(segment)) => {
+                let (answer, payload) = self.receiver.receive_segment(from, segment);
+                outputs.push_back(encode_message(from, NO_LEASE, Message::Acknowledgement(answer)));
+                let Some(payload) = payload else { return Ok(None) };
+                decode_value::<(LeaseId, Message)>(&payload)?
+            }
+            decoded => decoded,
+        };
         let connection = FORWARDED_FLAG | u64::from(from) << LEASE_BITS | lease.0;
         let accept_commit = |request, transaction: SignedTransaction, is_renewal| {
             let (requester, is_uploaded) = (Requester { connection, request }, false);
@@ -124,7 +190,7 @@ impl Forwarder {
             Message::Upload { request, part } => {
                 let requester = Requester { connection, request };
                 part.inspect(|(offset, bytes)| self.uploads.add_part(requester, *offset, bytes));
-                Some(Received::Response(confirm_upload(requester)))
+                None
             }
             Message::UploadedCommit { request, id, is_renewal } => {
                 let requester = Requester { connection, request };
@@ -151,6 +217,13 @@ impl Forwarder {
             Message::ReportUnreachable(number) => {
                 Some(Received::Command(Command::ReportUnreachable { lease, number }))
             }
+            Message::Acknowledgement(answer) if find_other_leader(view) == Some(from) => {
+                let requesters = self.sender.handle_acknowledgement(now, answer);
+                outputs.extend(requesters.into_iter().map(confirm_upload));
+                outputs.extend(self.take_segments(from));
+                None
+            }
+            Message::Acknowledgement(_) | Message::Segment(_) => None,
             Message::Response(response) if lease == NO_LEASE => {
                 self.return_response(response).map(Received::Response)
             }
@@ -187,8 +260,7 @@ impl Forwarder {
         });
         self.relays.reset_recent_writes();
         self.relayed.remove_expired(view.get_height());
-        let leader = view.leader.filter(|leader| *leader != view.node);
-        let target = leader.map(|leader| (leader, view.position.term));
+        let target = find_other_leader(view).map(|leader| (leader, view.position.term));
         self.set_target(view, target, outputs);
         let Some(target) = target else { return };
         let resends = self.relays.poll_resends(view.get_height());
@@ -250,6 +322,10 @@ impl Forwarder {
     }
 }
 
+fn find_other_leader(view: &View) -> Option<NodeIndex> {
+    view.leader.filter(|leader| *leader != view.node)
+}
+
 fn decode_lease(connection: ConnectionId) -> LeaseId {
     LeaseId(connection & ((1 << LEASE_BITS) - 1))
 }
@@ -280,13 +356,12 @@ fn encode_submission(
     encode_message(leader, NO_LEASE, Message::Submit { request, term, transaction })
 }
 
+fn encode_segment(leader: NodeIndex, segment: Segment) -> Output {
+    encode_message(leader, NO_LEASE, Message::Segment(segment))
+}
+
 fn encode_message(to: NodeIndex, lease: LeaseId, message: Message) -> Output {
-    let is_ordered = matches!(
-        message,
-        Message::Commit { is_renewal: false, .. }
-            | Message::Upload { .. }
-            | Message::UploadedCommit { .. }
-    );
+    let is_ordered = matches!(message, Message::Segment(_));
     Output::Forward { to, data: encode_value(&(lease, message)).into(), is_ordered }
 }
 

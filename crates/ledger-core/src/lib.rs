@@ -11,6 +11,7 @@ mod forwarding;
 mod leader;
 mod listed_states;
 mod message;
+mod ordered_stream;
 mod preview;
 mod relay;
 mod sequencer;

@@ -45,8 +45,8 @@ pub enum Command {
         /// `Upload`s have carried all of its bytes.
         is_uploaded: bool,
     },
-    /// A part of a commit that arrived at a follower, with its offset, or none. The leader answers
-    /// with `Received`, so that the executor's flow control covers the whole path.
+    /// A part of a commit that arrived at a follower, with its offset, or none. `Received` follows
+    /// once the leader has it, so that the executor's flow control covers the whole path.
     Upload {
         requester: Requester,
         lease: LeaseId,

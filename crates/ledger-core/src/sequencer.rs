@@ -125,7 +125,8 @@ impl Sequencer {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        self.leader.as_ref()?.get_deadline()
+        let deadline = self.leader.as_ref().and_then(Leader::get_deadline);
+        deadline.into_iter().chain(self.forwarder.get_deadline()).min()
     }
 
     pub fn get_queued_writes(&self) -> PerClass<u32> {
@@ -152,7 +153,13 @@ impl Sequencer {
             }
             (Event::Forwarded { from, data }, _) => {
                 // The sender repeats what is lost, so a message that does not decode is dropped.
-                match self.forwarder.receive_message(&self.view, from, &data) {
+                match self.forwarder.receive_message(
+                    now,
+                    &self.view,
+                    from,
+                    &data,
+                    &mut self.outputs,
+                ) {
                     Ok(Some(Received::Command(command))) => self.execute_command(now, command),
                     Ok(Some(Received::Response(output))) => self.outputs.push_back(output),
                     Ok(None) | Err(_) => {}
@@ -212,8 +219,8 @@ impl Sequencer {
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) {
-        match self.forwarder.forward_command(&self.view, &command) {
-            Some(output) => self.outputs.push_back(output),
+        match self.forwarder.forward_command(now, &self.view, &command) {
+            Some(outputs) => self.outputs.extend(outputs),
             None => self.execute_command(now, command),
         }
     }
@@ -239,6 +246,7 @@ impl Sequencer {
 
     /// `unix_ms` is the wall clock at `now`. It is only recorded in the block.
     pub fn handle_timeout(&mut self, now: Time, unix_ms: u64) -> Option<Step> {
+        self.outputs.extend(self.forwarder.handle_timeout(now, &self.view));
         let leader = self.leader.as_mut()?;
         let opens_block = leader.is_idle() && leader.get_deadline().is_some_and(|time| time <= now);
         let corruption = self.corruption.take_if(|_| opens_block);

@@ -155,7 +155,12 @@ impl Context {
         let mut time = self.now + self.draw_latency();
         if self.network.loss_fault_count > 0 {
             match self.rng.random_range(0..10) {
-                0 | 1 => return self.increment_counter("network.loss"),
+                0 | 1 => {
+                    if message.is_forwarded() {
+                        self.write_trace(from, format_args!("lost to {to}: {:?}", message.body));
+                    }
+                    return self.increment_counter("network.loss");
+                }
                 2 => {
                     self.increment_counter("network.duplicate");
                     let copy_time = time + self.draw_duration(0..5_000_000);

@@ -104,38 +104,6 @@ fn forwards_a_renewal_once_and_returns_its_refusal_to_the_executor() {
     assert_eq!(run_to_expiry(&mut node, lease), 25);
 }
 
-#[test]
-fn forwards_a_commit_in_parts_that_only_the_leader_confirms() {
-    for lost_index in [None, Some(1)] {
-        let mut node = Node::start_leading();
-        let lease = node.register_lease();
-        run_to_height(&mut node, 10);
-        node.deliver_event(Event::Following { leader: Some(3) });
-        node.take_responses(EXECUTOR);
-        let mut transaction = node.sign_commit(lease);
-        for _ in 0..2 {
-            let bytes = transaction.split_to(40);
-            node.send_request(EXECUTOR, LedgerRequest::CommitPart { id: 7, bytes });
-        }
-        node.send_request(EXECUTOR, LedgerRequest::Commit { id: 7, transaction, is_renewal: true });
-        assert_eq!(node.take_kinds(EXECUTOR), [""; 0]);
-
-        // The same node plays the leader.
-        let mut messages = std::mem::take(&mut node.forwarded);
-        lost_index.map(|index| messages.remove(index));
-        node.win_election();
-        for (_, data) in messages {
-            node.deliver_event(Event::Forwarded { from: 4, data });
-        }
-        for (_, data) in std::mem::take(&mut node.forwarded) {
-            node.deliver_event(Event::Forwarded { from: 3, data });
-        }
-        let last_kind = if lost_index.is_some() { "unavailable" } else { "received" };
-        assert_eq!(node.take_kinds(EXECUTOR), ["received", "received", last_kind]);
-        assert_eq!(node.run_block().transactions.len(), usize::from(lost_index.is_none()));
-    }
-}
-
 /// Runs one block whose commit takes `commit_ms`. Returns whether `lease` is still live.
 fn run_slow_block(node: &mut Node, lease: LeaseId, commit_ms: u64) -> bool {
     node.seal_block();

@@ -3,6 +3,7 @@
 mod agreement;
 mod bundles;
 mod fixture;
+mod forwarding;
 mod leases;
 mod metering;
 mod pauses;
