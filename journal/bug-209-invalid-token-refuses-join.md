@@ -4,6 +4,8 @@
 - **Symptom.** After a player's slot was closed, adding a public key that its token hid still failed with `invalid`. So did an expired token.
 - **Cause.** The client kept each slot's latest `readable` for as long as it had a handle.
 - **Fix.** Before it refuses, the client reads the height and the closed slots from the ledger, and drops the tokens that are no longer valid.
-- **Cost.** One read, only if the check fails at first.
-- **Remains.** A transaction that creates such a key is still refused if another client closed the slot. Its check is synchronous, because transactions are numbered in the order of the calls, and no message tells a handle of closed slots. A fix needs such a message. Until then, `close_slots` on the issuing client ends the refusal.
-- **Test.** `check_of_readable_ignores_a_closed_slot_and_an_expired_token`. The case `clients/closed-slot-still-refuses-created-key` shows what remains.
+- **What failed.** That left the transactions that create such a key, because `submit` cannot wait. They were refused for good if another client had closed the slot.
+  Now `submit` queues such a transaction with the tokens that forbid it. The handle sends it after a linearizable poll that finds none of them valid, and rejects it unsent otherwise.
+  A refresh in the background would have failed the first call, which no program repeats after `invalid`.
+- **Cost.** One read, only if the check fails at first. The handle's later transactions wait for it, and `submit` reports the refusal as a `Rejected` event.
+- **Tests.** `check_of_readable_ignores_a_closed_slot_and_an_expired_token`, `check_of_readable_accepts_the_first_transaction_after_another_client_closes_the_slot`, `client-core/tests/core/holds.rs`, and the case `clients/closed-slot-still-refuses-created-key`.

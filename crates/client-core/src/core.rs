@@ -19,7 +19,7 @@ use crate::ledger::Ledger;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
     ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Started, State, Target,
-    TransactionBuffer, TransactionNumber,
+    TokenConflict, TransactionBuffer, TransactionNumber,
 };
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
@@ -286,6 +286,19 @@ impl Core {
         handle.submit_transaction(&mut self.context, transaction, result)
     }
 
+    /// Queues a transaction that is sent only if the ledger shows that no token of `conflicts` is
+    /// valid. Otherwise it is rejected with the error of the first valid one.
+    pub fn hold_transaction(
+        &mut self,
+        now: Time,
+        id: HandleId,
+        transaction: &TransactionBuffer,
+        conflicts: Vec<TokenConflict>,
+    ) -> Result<TransactionNumber> {
+        self.update_handle(now, id, |handle, _| handle.hold_transaction(transaction, conflicts))
+            .unwrap_or_else(|| Err(Error::not_found("the handle")))
+    }
+
     /// Requests one `Snapshot` event, which `Closed` may preempt. The read
     /// [fails](CallResult::ReadFailed) if the handle starts to wait for a call that resumes it.
     pub fn request_read(&mut self, id: HandleId) -> Result<()> {
@@ -339,6 +352,11 @@ impl Core {
     /// its delegation's private prefixes.
     pub fn get_key_table(&self, id: HandleId) -> Option<(&KeyTable, &KeyList)> {
         self.handles.get(id)?.get_key_table()
+    }
+
+    /// Returns a bit for each slot that the handle knows to be closed.
+    pub fn get_closed_slots(&self, id: HandleId) -> u64 {
+        self.handles.get(id).map_or(0, |handle| handle.closed_slots)
     }
 
     pub fn get_close_reason(&self, id: HandleId) -> Option<&Error> {

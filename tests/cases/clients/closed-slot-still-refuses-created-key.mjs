@@ -1,7 +1,7 @@
 // The check of `readable` must end when the token's slot is closed. One client of the owner issues a
 // token that hides the public keys under "m/", and a second one closes its slot. A transaction of the first
 // must then be able to create a key there. With --control the first client closes the slot.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
 
 await runCase("the token of a closed slot refuses no transaction", async (cluster) => {
   const [issuer, otherClient] = [await cluster.connect(), await cluster.connect()];
@@ -21,11 +21,7 @@ await runCase("the token of a closed slot refuses no transaction", async (cluste
   if (!isRefusal(await createKey())) throw new Error("the valid token did not refuse the key");
 
   await (isControl ? game : otherHandle).closeSlots([1]);
-  let error = await createKey();
-  for (let retryCount = 0; retryCount < 10 && isRefusal(error); retryCount++) {
-    await sleep(500);
-    error = await createKey();
-  }
+  const error = await createKey();
   if (error && !isRefusal(error)) throw error;
-  return error ? [`5 s after its slot was closed: ${error.message}`] : [];
+  return error ? [`after its slot was closed: ${error.message}`] : [];
 });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_api::Base64;
-use leasehold_client::{Client, Delegation, ReadOptions, Rule, TokenOptions, Transaction};
+use leasehold_client::{Client, Delegation, Event, ReadOptions, Rule, TokenOptions, Transaction};
 use leasehold_cluster::NodeId;
 use leasehold_config::Profile;
 use leasehold_protocol::wire::encode_value;
@@ -313,7 +313,8 @@ fn check_of_readable_covers_keys_that_a_transaction_creates() {
     run_system_for(Duration::from_secs(60), add_rival, async |system| {
         let game =
             system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
-        let game = game.await?;
+        let events = system.client.create_event_stream();
+        let game = game.events(&events, 0).await?;
         game.issue_token(1, &create_player_options())?;
         game.apply(Transaction::new().put(HIDDEN, "1").add(PUBLIC, 1).delete("m/deck")).await?;
         for transaction in [
@@ -322,12 +323,20 @@ fn check_of_readable_covers_keys_that_a_transaction_creates() {
             Transaction::new().transfer(PUBLIC, "m/deck", 1),
         ] {
             let buffer = transaction.resolve_for_executor(game.get_keys())?;
-            for error in
-                [game.submit(&buffer).unwrap_err(), game.apply(transaction).await.unwrap_err()]
-            {
+            let submitted_number = game.submit(&buffer)?;
+            let rejection = loop {
+                if let (_, Event::Rejected { number, error }) = events.next_event().await
+                    && number == submitted_number
+                {
+                    break *error;
+                }
+            };
+            for error in [rejection, game.apply(transaction).await.unwrap_err()] {
                 assert!(error.to_string().contains("hides \"m/deck\""), "{error}");
             }
         }
+        let state = game.read().await?;
+        assert_eq!((state.sequence.0, state.get_value("m/deck")), (1, None));
         game.finish(Transaction::new().put("m/deck", "1")).await?;
         Ok(())
     });
@@ -342,6 +351,27 @@ fn check_of_readable_lets_a_transaction_create_a_key_once_the_slot_is_closed() {
         game.issue_token(1, &create_player_options())?;
         game.close_slots([1]).await?;
         game.apply(Transaction::new().put("m/deck", "1")).await?;
+        Ok(())
+    });
+}
+
+#[test]
+fn check_of_readable_accepts_the_first_transaction_after_another_client_closes_the_slot() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let game =
+            system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
+        let game = game.await?;
+        let other = system.create_client("client")?.attach("match").slot(5).await?;
+        game.issue_token(1, &create_player_options())?;
+        game.issue_token(2, &create_player_options())?;
+        other.close_slots([1]).await?;
+        let error = game.apply(Transaction::new().put("m/deck", "1")).await.unwrap_err();
+        assert!(error.to_string().contains("hides \"m/deck\""), "{error}");
+
+        other.close_slots([2]).await?;
+        let creation = game.apply(Transaction::new().put("m/deck", "1"));
+        let successor = game.apply(Transaction::new().add(PUBLIC, 1));
+        assert_eq!((creation.await?.sequence.0, successor.await?.sequence.0), (1, 2));
         Ok(())
     });
 }

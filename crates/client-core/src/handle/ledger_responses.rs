@@ -79,8 +79,14 @@ impl Handle {
     fn handle_poll(&mut self, context: &mut Context, height: Height, info: Option<DelegationInfo>) {
         let number = self.outcomes.delegation;
         self.requests.raise_poll_height(height + 1);
+        self.closed_slots |= info.as_ref().map_or(0, |info| info.terms.closed_slots);
         if let Some(confirmation) = self.requests.pending_confirmation {
             self.requests.confirmation = confirmation;
+            // An ended delegation lacks the slots that were closed on its successor.
+            if info.as_ref().is_some_and(|info| info.end.is_none()) {
+                let holds = &mut self.outcomes.pipeline.holds;
+                holds.confirm_conflicts(confirmation.last_transaction, height, self.closed_slots);
+            }
         }
         match (&self.phase, info) {
             (Phase::Locating { is_exact: false }, None) => {

@@ -70,6 +70,7 @@ impl Handle {
             opened: None,
             has_all_updates: false,
             private_prefixes: Default::default(),
+            closed_slots: 0,
             connection_state: ConnectionState::Connected,
             credential,
             options,
@@ -136,8 +137,10 @@ impl Handle {
     pub(super) fn start_poll(&mut self, context: &mut Context) {
         let pipeline = &self.outcomes.pipeline;
         let has_waiting_work = pipeline.get_unapplied_count() > 0 || !self.reads.is_empty();
-        let needs_confirmation =
-            self.has_unconfirmed_call() || (has_waiting_work && self.get_idle_end().is_some());
+        let is_active = matches!(self.phase, Phase::Active { .. });
+        let needs_confirmation = self.has_unconfirmed_call()
+            || (is_active && pipeline.holds.has_unconfirmed())
+            || (has_waiting_work && self.get_idle_end().is_some());
         let last_transaction = needs_confirmation.then(|| pipeline.get_last_number());
         self.requests.start_poll(context, self.get_member(), last_transaction);
     }

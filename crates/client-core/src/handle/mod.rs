@@ -13,6 +13,7 @@ mod channel;
 mod due_work;
 mod executor_responses;
 mod group;
+mod holds;
 mod ledger_responses;
 mod lifecycle;
 mod outcomes;
@@ -30,6 +31,7 @@ pub use calls::CallKind;
 use calls::Calls;
 use channel::{Channel, OpenChannel};
 use group::Membership;
+pub use holds::{TokenConflict, TokenValidity};
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RESULT_BYTES};
 use leasehold_protocol::{
     self as protocol, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId, KeyList,
@@ -120,6 +122,8 @@ pub(crate) struct Handle {
     /// The executor has announced the delegation's end on an open channel, after every update.
     has_all_updates: bool,
     private_prefixes: KeyList,
+    /// Those of the last poll, with a bit for each slot.
+    pub closed_slots: u64,
     credential: Credential,
     pub options: HandleOptions,
 }
@@ -186,6 +190,19 @@ impl Handle {
         }
         let number = self.outcomes.pipeline.push(transaction, result);
         self.send_transactions(context);
+        Ok(number)
+    }
+
+    /// See [`Core::hold_transaction`](crate::Core::hold_transaction).
+    pub fn hold_transaction(
+        &mut self,
+        transaction: &TransactionBuffer,
+        conflicts: Vec<TokenConflict>,
+    ) -> Result<TransactionNumber> {
+        self.admit_transaction(transaction.as_bytes().len(), None)?;
+        let pipeline = &mut self.outcomes.pipeline;
+        let number = pipeline.push(transaction, None);
+        conflicts.into_iter().for_each(|conflict| pipeline.holds.add_conflict(number, conflict));
         Ok(number)
     }
 
@@ -314,6 +331,9 @@ impl Handle {
 
     #[inline]
     fn send_transactions(&mut self, context: &mut Context) {
+        if !self.outcomes.pipeline.holds.is_empty() {
+            self.reject_conflicts(context);
+        }
         if let Some(channel) = self.phase.get_open_channel() {
             channel.send_transactions(context, &mut self.outcomes.pipeline);
         }

@@ -5,6 +5,7 @@ mod delegate_batches;
 mod failover;
 mod fixture;
 mod handles;
+mod holds;
 mod reachability;
 mod reconnects;
 mod recovery;

@@ -20,7 +20,7 @@ use crate::{
     Transaction, TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::find_key;
-use leasehold_client_core::{Credential, HandleId, Target};
+use leasehold_client_core::{Credential, HandleId, Target, TokenConflict, TokenValidity};
 
 /// A timeout that ends during a download is extended in steps of this length.
 const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -148,8 +148,8 @@ impl Delegation {
     /// transactions that a task submits before it yields share one write per connection.
     #[inline]
     pub fn submit(&self, transaction: &TransactionBuffer) -> Result<TransactionNumber> {
-        self.check_created_keys(transaction)?;
-        self.get_driver().submit_transaction(self.get_id(), transaction, None)
+        let conflicts = self.list_token_conflicts(transaction)?;
+        self.get_driver().submit_transaction(self.get_id(), transaction, None, conflicts)
     }
 
     /// Applies a last transaction and hands the records back, atomically. Completes when they are
@@ -177,7 +177,7 @@ impl Delegation {
         transaction: &TransactionBuffer,
         result: &[u8],
     ) -> Result<TransactionNumber> {
-        self.get_driver().submit_transaction(self.get_id(), transaction, Some(result))
+        self.get_driver().submit_transaction(self.get_id(), transaction, Some(result), Vec::new())
     }
 
     /// Requests a checkpoint of the submitted transactions ahead of the interval.
@@ -284,7 +284,7 @@ impl Delegation {
         let token = client.sign_token(Access::Writer { origin, slot, scope }, options.validity)?;
         let valid_until_height = client.estimate_height_after(options.validity);
         self.use_readable_check(|check, keys| {
-            check.add_token((slot, valid_until_height), options, keys)
+            check.add_token(TokenValidity { slot, valid_until_height }, options, keys)
         })?;
         Ok(token)
     }
@@ -329,8 +329,9 @@ impl Delegation {
     ) -> impl Future<Output = Result<Applied>> + use<> {
         let ticket = buffer.and_then(|buffer| {
             // A finish makes every record public.
-            result.map_or_else(|| self.check_created_keys(buffer), |_| Ok(()))?;
-            self.get_driver().track_transaction(self.get_id(), buffer, result)
+            let conflicts =
+                result.map_or_else(|| self.list_token_conflicts(buffer), |_| Ok(Vec::new()))?;
+            self.get_driver().track_transaction(self.get_id(), buffer, result, conflicts)
         });
         let registration = self.registration.clone();
         async move {
@@ -370,27 +371,27 @@ impl Delegation {
         }
     }
 
-    /// Refuses to create a public record that a token of this client hides.
+    /// Returns the tokens of this client that hide a public record which `transaction` can create.
     #[inline]
-    fn check_created_keys(&self, transaction: &TransactionBuffer) -> Result<()> {
+    fn list_token_conflicts(&self, transaction: &TransactionBuffer) -> Result<Vec<TokenConflict>> {
         let encoding = transaction.as_bytes();
         if !KeyPreamble::is_present(encoding) {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        self.use_readable_check(|check, keys| check.check_created_keys(encoding, keys))
+        self.use_readable_check(|check, keys| check.list_conflicts(encoding, keys))
     }
 
     /// `action` also gets the keys of the last snapshot, and the private prefixes.
-    pub(super) fn use_readable_check(
+    pub(super) fn use_readable_check<T: Default>(
         &self,
-        action: impl FnOnce(&mut ReadableCheck, (&KeyTable, &KeyList)) -> Result<()>,
-    ) -> Result<()> {
+        action: impl FnOnce(&mut ReadableCheck, (&KeyTable, &KeyList)) -> Result<T>,
+    ) -> Result<T> {
         let origin = self.registration.origin.expect("an opened handle has an origin");
         let mut checks = self.driver.lock_readable_checks();
         self.driver.update_core(|core, _| {
-            let Some(keys) = core.get_key_table(self.id) else { return Ok(()) };
+            let Some(keys) = core.get_key_table(self.id) else { return Ok(T::default()) };
             let check = checks.get_check(origin);
-            check.remove_invalid_tokens(core.get_height(), 0);
+            check.remove_invalid_tokens(core.get_height(), core.get_closed_slots(self.id));
             action(check, keys)
         })
     }

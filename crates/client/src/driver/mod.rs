@@ -34,7 +34,7 @@ use crate::{
     TransactionNumber,
 };
 use leasehold_client_core::{
-    CallResult, Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target,
+    CallResult, Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target, TokenConflict,
 };
 
 const WATCH_QUEUE_BLOCKS: usize = 64;
@@ -273,8 +273,9 @@ impl Driver {
         id: HandleId,
         transaction: &TransactionBuffer,
         result: Option<&[u8]>,
+        conflicts: Vec<TokenConflict>,
     ) -> Result<TransactionNumber> {
-        self.submit_locked(&mut self.lock(), id, transaction, result)
+        self.submit_locked(&mut self.lock(), id, transaction, result, conflicts)
     }
 
     pub fn track_transaction(
@@ -282,9 +283,10 @@ impl Driver {
         id: HandleId,
         transaction: &TransactionBuffer,
         result: Option<&[u8]>,
+        conflicts: Vec<TokenConflict>,
     ) -> Result<Ticket> {
         let mut shared = self.lock();
-        let number = self.submit_locked(&mut shared, id, transaction, result)?;
+        let number = self.submit_locked(&mut shared, id, transaction, result, conflicts)?;
         Ok(shared.waiters[id].create_ticket(number))
     }
 
@@ -295,10 +297,14 @@ impl Driver {
         id: HandleId,
         transaction: &TransactionBuffer,
         result: Option<&[u8]>,
+        conflicts: Vec<TokenConflict>,
     ) -> Result<TransactionNumber> {
         if shared.full_stream_count > 0 && shared.waiters[id].has_full_stream(&shared.streams) {
             let reason = "the handle's event stream is full of unread events".to_owned();
             return Err(protocol::Error::Overloaded { reason, retry_after_ms: 0 }.into());
+        }
+        if !conflicts.is_empty() {
+            return shared.hold_transaction(id, transaction, conflicts);
         }
         let number = shared.core.submit_transaction(id, transaction, result)?;
         shared.perform_actions();
@@ -372,6 +378,19 @@ impl Shared {
             #[cfg(feature = "native")]
             Platform::Native(_) => native::read_clock(),
         }
+    }
+
+    /// Leaves the core's outputs to the next update, because the caller may still create a ticket.
+    #[cold]
+    fn hold_transaction(
+        &mut self,
+        id: HandleId,
+        transaction: &TransactionBuffer,
+        conflicts: Vec<TokenConflict>,
+    ) -> Result<TransactionNumber> {
+        let result = self.core.hold_transaction(self.read_clock(), id, transaction, conflicts);
+        self.perform_actions();
+        result
     }
 
     #[inline]
