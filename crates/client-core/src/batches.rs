@@ -17,7 +17,7 @@ use crate::delegate_queue::{DelegateQueue, DelegateRequest};
 use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::ledger::Ledger;
-use crate::{Credential, Error, HandleId, ReadOptions, Reply, RequestOptions, Result};
+use crate::{CallKind, Credential, Error, HandleId, ReadOptions, Reply, RequestOptions, Result};
 
 /// Small enough that handling one answer does not delay other handles' acknowledgements.
 const POLL_BATCH_LENGTH: usize = 512;
@@ -218,6 +218,9 @@ impl Batches {
         })?;
         if requests.iter().all(|request| request.is_withdrawn) {
             ledger.expire_submission(environment, id);
+        } else {
+            // The others are repeated alone once the batch is known to have had no effect.
+            ledger.withdraw_submission(id);
         }
         // A batch's receipt would also confirm a request that failed in it.
         if requests.len() > 1 {
@@ -226,6 +229,26 @@ impl Batches {
         self.purposes.remove(&id);
         self.delegates.forget_request();
         Some(id)
+    }
+
+    /// Stops sending the transaction with the request of `kind` for `member`. The other members repeat
+    /// theirs if it has no effect. Returns its error if it is unanswered and names one delegation.
+    pub fn withdraw_request(
+        &self,
+        ledger: &mut Ledger,
+        member: Member,
+        kind: CallKind,
+    ) -> Option<Error> {
+        let (id, members) =
+            self.purposes.iter().find_map(|(&id, purpose)| match (kind, purpose) {
+                (CallKind::Revoke, Purpose::Revoke(members))
+                | (CallKind::Resume, Purpose::Resume(_, members)) => {
+                    members.contains(&member).then_some((id, members))
+                }
+                _ => None,
+            })?;
+        // A batch's receipt would also confirm a request that failed in it.
+        ledger.withdraw_submission(id).filter(|_| list_numbers(members).len() == 1)
     }
 
     /// Splits the reply to a request with `purpose` among its handles.

@@ -213,9 +213,9 @@ impl Core {
         self.use_ledger(now, |ledger, environment| ledger.expire_submission(environment, request));
     }
 
-    /// Stops sending the request for a new delegation of released handle `id`, unless it is in a
-    /// submitted batch for which another handle waits. If it was submitted alone, returns the ID under
-    /// which [`poll_reply`](Self::poll_reply) has the error of its timeout.
+    /// Stops sending the request for a new delegation of released handle `id`. If it was submitted
+    /// alone, returns the ID under which
+    /// [`poll_reply`](Self::poll_reply) has the error of its timeout.
     pub fn expire_delegate(&mut self, now: Time, id: HandleId) -> Option<RequestId> {
         self.run_at(now, |Self { context, .. }| {
             context.batches.expire_delegate(&mut context.environment, &mut context.ledger, id)
@@ -332,6 +332,13 @@ impl Core {
     /// was started for it may still take effect, but names no later delegation.
     pub fn cancel_call(&mut self, now: Time, id: HandleId, kind: CallKind, index: usize) {
         self.update_handle(now, id, |handle, _| handle.cancel_call(kind, index));
+    }
+
+    /// Stops sending the request of the call of `kind` that was just cancelled, unless another call or
+    /// an automatic resume needs it. Returns the error that names its transaction, if that is
+    /// unanswered and its receipt decides the call.
+    pub fn withdraw_request(&mut self, id: HandleId, kind: CallKind) -> Option<Error> {
+        self.handles.get(id)?.withdraw_request(&mut self.context, kind)
     }
 
     pub fn set_auto_resume(&mut self, now: Time, id: HandleId, is_enabled: bool) {

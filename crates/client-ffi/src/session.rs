@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt};
 use leasehold_client::{
     Client, Error, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
 };
-use leasehold_client_core::SortedMap;
+use leasehold_client_core::{CallKind, SortedMap};
 use rustc_hash::FxHashMap;
 
 use crate::arguments::Arguments;
@@ -175,14 +175,24 @@ impl Session {
         }
     }
 
-    /// Cancels call `id`. If it was waiting for a ledger transaction, returns that one's error.
-    pub fn expire_call(&mut self, id: u64) -> Option<Error> {
+    /// Cancels call `id` of `method` on `target`, and sends nothing more for it. If it was waiting for
+    /// a ledger transaction, returns that one's error.
+    pub fn expire_call(&mut self, id: u64, target: u64, method: &str) -> Option<Error> {
         // A module cannot wait, so none of its calls times out.
         if self.has_failed() || cfg!(target_family = "wasm") {
             self.release(id);
             return None;
         }
-        self.client.clone().expire_dropped_submission(|| self.release(id))
+        let error = self.client.clone().expire_dropped_submission(|| self.release(id));
+        let kind = match method {
+            "revoke" | "abandon" => CallKind::Revoke,
+            "resume" => CallKind::Resume,
+            _ => return error,
+        };
+        let handle = self.handles.get(&target).and_then(|handle| handle.delegation.as_ref());
+        let withdrawn = handle.and_then(|delegation| delegation.withdraw_request(kind));
+        // The receipt of its revoke would confirm an `abandon` that has closed nothing.
+        error.or(withdrawn.filter(|_| method != "abandon"))
     }
 
     /// If cancelled call `id` has taken an item from a stream, each later call of that stream gets

@@ -42,6 +42,8 @@ pub(super) struct Calls {
     pub has_revoked: bool,
     /// `has_revoked` rests only on the request of a cancelled call, which may have had no effect.
     pub is_revoke_uncertain: bool,
+    /// The `request_count` of the last cancelled call.
+    pub cancelled_request_count: u32,
 }
 
 impl CallKind {
@@ -101,7 +103,9 @@ impl Calls {
     }
 
     pub fn cancel_call(&mut self, kind: CallKind, index: usize) {
-        let has_sent = self.take_call(kind, index).is_some_and(|call| call.request_count > 0);
+        self.cancelled_request_count =
+            self.take_call(kind, index).map_or(0, |call| call.request_count);
+        let has_sent = self.cancelled_request_count > 0;
         // The request may still take effect, and an automatic resume would undo it.
         if has_sent && kind == CallKind::Revoke && !self.has_revoked {
             (self.has_revoked, self.is_revoke_uncertain) = (true, true);

@@ -107,6 +107,20 @@ impl Handle {
         self.calls.queue.push_back(Call { request_count: has_request.into(), ..call });
     }
 
+    /// See [`Core::withdraw_request`](crate::Core::withdraw_request).
+    pub fn withdraw_request(&self, context: &mut Context, kind: CallKind) -> Option<Error> {
+        let is_needed = match kind {
+            CallKind::Revoke => self.calls.is_revoking(),
+            CallKind::Resume => self.will_resume(),
+        };
+        if is_needed {
+            return None;
+        }
+        let error = context.batches.withdraw_request(&mut context.ledger, self.get_member(), kind);
+        // An earlier request of the call may have taken effect.
+        error.filter(|_| self.calls.cancelled_request_count == 1)
+    }
+
     pub(super) fn has_unconfirmed_call(&self) -> bool {
         self.calls.queue.back().is_some_and(|it| it.first_poll > self.requests.confirmation.poll)
     }

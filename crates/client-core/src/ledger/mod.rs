@@ -163,6 +163,10 @@ impl Ledger {
         self.submissions.check_timeouts(environment, &mut self.nodes);
     }
 
+    pub fn withdraw_submission(&mut self, request: RequestId) -> Option<crate::Error> {
+        self.submissions.withdraw_submission(request)
+    }
+
     pub fn start_watch(
         &mut self,
         environment: &mut Environment,
@@ -361,6 +365,10 @@ impl Ledger {
             if let Route::Relay(relay) = nodes.get_route() {
                 submissions.detach_submissions(now, |node| node != relay);
             }
+        }
+        // Only a blocking call withdraws, and a module has none.
+        if cfg!(not(target_family = "wasm")) {
+            submissions.resolve_withdrawn(environment, nodes, queries);
         }
         queries.check_timeouts(environment, nodes);
         submissions.check_timeouts(environment, nodes);

@@ -40,6 +40,8 @@ struct Submission {
     stage: Stage,
     backoff: Backoff,
     last_refusal: Option<Error>,
+    /// No further copy is sent. It ends once the outcome of the earlier copies is known.
+    is_withdrawn: bool,
 }
 
 struct Signed {
@@ -61,6 +63,10 @@ impl Submission {
     /// Returns the signature if a copy of it may still take effect.
     fn get_unanswered(&self) -> Option<&Signed> {
         self.signed.as_ref().filter(|signed| signed.unanswered_count > 0)
+    }
+
+    fn is_due(&self, now: Time) -> bool {
+        matches!(self.stage, Stage::Waiting { until } if until <= now)
     }
 
     fn is_sent_to(&self, filter: impl Fn(NodeIndex) -> bool) -> bool {
@@ -112,6 +118,35 @@ impl Submissions {
         matches.for_each(|submission| submission.deadline = Deadline::new(Time::ZERO));
     }
 
+    /// Stops sending `request`. Returns the error that names its transaction, if a copy of that may
+    /// still take effect.
+    pub fn withdraw_submission(&mut self, request: RequestId) -> Option<crate::Error> {
+        let submission = self.pending.values_mut().find(|entry| entry.request == request)?;
+        submission.is_withdrawn = true;
+        let &Signed { id: transaction, valid_until_height, .. } = submission.get_unanswered()?;
+        Some(crate::Error::OutcomeUnknown { transaction, valid_until_height })
+    }
+
+    /// Replaces each due copy of a withdrawn submission: with a lookup of its receipt, or with a
+    /// refusal if no copy is unanswered.
+    pub fn resolve_withdrawn(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        queries: &mut Queries,
+    ) {
+        let now = environment.now;
+        for id in collect_ids(&self.pending, |entry| entry.is_withdrawn) {
+            let submission = &self.pending[&id];
+            if submission.get_unanswered().is_none() {
+                let error = Error::Unavailable("a call that timed out withdrew it".to_owned());
+                self.complete_submission(environment, id, Err(error.into()));
+            } else if submission.is_due(now) {
+                self.start_lookup(environment, nodes, queries, id);
+            }
+        }
+    }
+
     /// Returns how long the large transactions that `node` has not answered may take to reach it.
     pub fn get_upload_time(&self, node: NodeIndex) -> Duration {
         let sent = self.pending.values().filter(|entry| entry.is_sent_to(|target| target == node));
@@ -148,6 +183,7 @@ impl Submissions {
             stage: Stage::Waiting { until: environment.now },
             backoff: Backoff::default(),
             last_refusal: None,
+            is_withdrawn: false,
         };
         self.pending.insert(request, Box::new(submission));
         self.send_submission(environment, nodes, request);
@@ -155,9 +191,7 @@ impl Submissions {
 
     pub fn send_due(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
         let now = environment.now;
-        let is_due =
-            |entry: &Submission| matches!(entry.stage, Stage::Waiting { until } if until <= now);
-        for id in collect_ids(&self.pending, is_due) {
+        for id in collect_ids(&self.pending, |entry| entry.is_due(now)) {
             if !self.send_submission(environment, nodes, id) {
                 return;
             }
@@ -218,7 +252,7 @@ impl Submissions {
         let Some(submission) = self.pending.get_mut(&id) else { return };
         let Some(signed) = &mut submission.signed else { return };
         signed.unanswered_count = signed.unanswered_count.saturating_sub(1);
-        let (transaction, has_unanswered_copy) = (signed.id, signed.unanswered_count > 0);
+        let has_unanswered_copy = signed.unanswered_count > 0;
         if !submission.is_sent_to(|target| target == node) {
             return;
         }
@@ -235,23 +269,28 @@ impl Submissions {
             }
             _ if !has_unanswered_copy => self.handle_failure(environment, nodes, id, error),
             _ => {
-                (submission.stage, submission.last_refusal) =
-                    (Stage::LookingUpReceipt, Some(error));
-                let lookup = environment.allocate_request_id();
-                self.lookups.insert(lookup, id);
-                let (consistency, query) = (Consistency::Linearizable, Query::Receipt(transaction));
-                let request = LedgerRequest::Query { id: lookup, consistency, query };
-                let options = RequestOptions::default();
-                queries.start_query(
-                    environment,
-                    nodes,
-                    lookup,
-                    (&request, None),
-                    NodeChoice::Any,
-                    options,
-                );
+                submission.last_refusal = Some(error);
+                self.start_lookup(environment, nodes, queries, id);
             }
         }
+    }
+
+    fn start_lookup(
+        &mut self,
+        environment: &mut Environment,
+        nodes: &mut Nodes,
+        queries: &mut Queries,
+        id: RequestId,
+    ) {
+        let Some(submission) = self.pending.get_mut(&id) else { return };
+        let Some(signed) = &submission.signed else { return };
+        submission.stage = Stage::LookingUpReceipt;
+        let lookup = environment.allocate_request_id();
+        self.lookups.insert(lookup, id);
+        let (consistency, query) = (Consistency::Linearizable, Query::Receipt(signed.id));
+        let request = LedgerRequest::Query { id: lookup, consistency, query };
+        let options = RequestOptions::default();
+        queries.start_query(environment, nodes, lookup, (&request, None), NodeChoice::Any, options);
     }
 
     /// Returns the submission for which `query` looked up a receipt.
@@ -328,7 +367,9 @@ impl Submissions {
             nodes.discover_leader(environment);
             return false;
         };
-        let Some(submission) = self.pending.get_mut(&id) else { return true };
+        let Some(submission) = self.pending.get_mut(&id).filter(|entry| !entry.is_withdrawn) else {
+            return true;
+        };
         let mut signed = (submission.signed.take())
             .unwrap_or_else(|| submission.sign_body(environment, nodes.get_height()));
         let subject = "the transaction's size in bytes";

@@ -133,6 +133,26 @@ fn sends_an_expired_request_only_in_a_batch_for_which_another_handle_waits() {
 }
 
 #[test]
+fn repeats_the_others_of_an_unanswered_batch_with_an_expired_request_once_it_cannot_take_effect() {
+    let mut fixture = Fixture::new();
+    let handles = request_delegations(&mut fixture, 69);
+    let submissions = Vec::from_iter(fixture.submissions.drain(..));
+    submissions[..64].iter().for_each(|single| refuse_submission(&mut fixture, single));
+    fixture.core.release_handle(handles[64]);
+    fixture.core.expire_delegate(fixture.now, handles[64]);
+    fixture.core.handle_disconnect(fixture.now, submissions[64].connection, "reset".to_owned());
+
+    while fixture.get_height() < submissions[64].signed.transaction.valid_until_height {
+        assert_eq!(take_batch_lengths(&mut fixture), [0; 0]);
+        fixture.advance_time(STEP);
+    }
+    fixture.advance_time(2 * BLOCK_TIME);
+    let bodies = take_bodies(&mut fixture);
+    let delegates = bodies.iter().flat_map(|body| body.get_delegates());
+    assert_eq!(Vec::from_iter(delegates.map(|it| &it.name[..])), ["65", "66", "67", "68"]);
+}
+
+#[test]
 fn request_that_finds_no_leader_fails_as_unavailable() {
     let mut fixture = Fixture::new();
     let handle = request_delegations(&mut fixture, 1)[0];

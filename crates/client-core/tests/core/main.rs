@@ -13,3 +13,4 @@ mod requests;
 mod slow_links;
 mod steps;
 mod subscribers;
+mod withdrawals;

@@ -209,7 +209,10 @@ pub unsafe extern "C" fn leasehold_call(
             let timeout = Error::Timeout(format!("waited {timeout_ms} ms for {method}"));
             Event::from_result(
                 id,
-                Err(session.expire_call(id).filter(is_conclusive).unwrap_or(timeout)),
+                Err(session
+                    .expire_call(id, target, &method)
+                    .filter(is_conclusive)
+                    .unwrap_or(timeout)),
             )
         })
     };

@@ -20,7 +20,7 @@ use crate::{
     Transaction, TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::find_key;
-use leasehold_client_core::{Credential, HandleId, Target, TokenConflict, TokenValidity};
+use leasehold_client_core::{CallKind, Credential, HandleId, Target, TokenConflict, TokenValidity};
 
 /// A timeout that ends during a download is extended in steps of this length.
 const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -263,6 +263,12 @@ impl Delegation {
         let has_revoked = self.revoke_delegation().await?;
         let result = self.get_client().close(self.get_number()).await;
         if has_revoked { result.map_err(Error::into_interrupted) } else { result }
+    }
+
+    /// For the C ABI, just after it has dropped the future of a revoke or a resume that timed out.
+    #[doc(hidden)]
+    pub fn withdraw_request(&self, kind: CallKind) -> Option<Error> {
+        self.driver.update_core(|core, _| core.withdraw_request(self.id, kind))
     }
 
     /// Waits for the handle's last event, and returns its reason.
