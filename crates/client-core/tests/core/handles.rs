@@ -188,6 +188,48 @@ fn joins_a_successor_whose_origin_the_ledger_has_forgotten() {
 }
 
 #[test]
+fn join_waits_for_a_resume_until_its_timeout() {
+    for is_resumed in [true, false] {
+        let (mut fixture, handles) = open_handles(1, 0, false);
+        fixture.core.set_auto_resume(fixture.now, handles[0], false);
+        revert_delegations(&mut fixture, Continuation::Resumable);
+        fixture.core.release_handle(handles[0]);
+        let (target, options) = (Target::Latest(DelegationNumber(1)), HandleOptions::default());
+        let (timeout, token) = (options.request.timeout, Credential::Token(Default::default()));
+        let player = fixture.core.open_handle(fixture.now, target, token, options);
+        fixture.advance_time(timeout - 3 * BLOCK_TIME);
+        assert!(fixture.core.get_close_reason(player).is_none());
+
+        if is_resumed {
+            let successor = create_delegation(&mut fixture, 2, 2);
+            let end = fixture.delegations.get_mut(&1).unwrap().end.as_mut().unwrap();
+            end.continuation = Continuation::Successor(successor);
+        }
+        fixture.advance_time(2 * BLOCK_TIME);
+        assert_eq!(grant_opens(&mut fixture, Sequence(0)), usize::from(is_resumed));
+        fixture.advance_time(2 * BLOCK_TIME);
+        let code = fixture.core.get_close_reason(player).map(|reason| reason.get_code());
+        assert_eq!(code, (!is_resumed).then_some("outcome_unknown"));
+    }
+}
+
+#[test]
+fn fenced_holder_gets_invalid_only_if_its_detach_has_rejected_the_transaction_before() {
+    for (is_paused, code) in [(false, "displaced"), (true, "invalid")] {
+        let (mut fixture, handles) = open_handles(1, 1, false);
+        fixture.core.detach_handle(fixture.now, handles[0]);
+        if is_paused {
+            let error = Box::new(Error::Suspended);
+            fixture.send_from_executor(ExecutorResponse::Rejected { channel: 0, number: 1, error });
+        }
+        let reason = Box::new(CloseReason::Error(Error::Displaced));
+        fixture.send_from_executor(ExecutorResponse::Closed { channel: 0, reason });
+        let expected = [format!("rejected 1: {code}"), format!("closed: {code}")];
+        assert_eq!(take_outcomes(&mut fixture), expected);
+    }
+}
+
+#[test]
 fn answers_a_read_only_after_a_paused_replay_is_complete() {
     let (mut fixture, handles) = open_handles(1, 1, true);
     acknowledge_run(&mut fixture, 0, 1, 1);
