@@ -6,9 +6,9 @@ use leasehold_protocol::{Consistency, Query};
 
 use crate::{Client, Error, ReadOptions};
 
-/// For each request here. The caller's timeout has passed, and may be shorter than a block. This
-/// one outlasts repeated elections.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// For each request here. The caller's timeout has passed, and the refund has to outlast an outage
+/// of the ledger. The ledger retains an outcome for as long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// Covers a renewal that was in flight when the executor died, and the block of the expiry.
 const EXPIRY_MARGIN_BLOCKS: u64 = 5;
 
