@@ -103,7 +103,9 @@ impl Link {
             self.health.observe_download(environment.now);
         }
         let was_held = environment.network.set_held(self.connection, false);
-        if self.bound_count > 0 && (was_held || self.health.is_ping_due(environment.now)) {
+        // An unused link counts as served too, so it must keep showing that requests arrive.
+        let needs_pings = self.bound_count > 0 || self.has_pinged;
+        if needs_pings && (was_held || self.health.is_ping_due(environment.now)) {
             self.send_ping(&mut environment.network);
         }
         self.health.observe_input(environment.now);

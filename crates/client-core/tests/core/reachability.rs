@@ -359,3 +359,20 @@ fn reports_an_executor_that_receives_no_request_although_its_large_frames_arrive
     }
     assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
 }
+
+/// The connection of a detached handle stays open for 10 s, and keeps receiving heartbeats.
+#[test]
+fn reports_an_executor_that_receives_no_request_although_an_unused_connection_hears_it() {
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.core.detach_handle(fixture.now, handles[0]);
+    fixture.advance_time(Duration::from_millis(200));
+    let target = Target::Exact(create_delegation(&mut fixture, 2, 1).number);
+    let options = HandleOptions { has_dedicated_connection: true, ..HandleOptions::default() };
+    fixture.core.open_handle(fixture.now, target, Credential::Owner(fixture.key.clone()), options);
+    assert_eq!(grant_opens(&mut fixture, Sequence(0)), 1);
+    fixture.advance_time(Duration::from_millis(200));
+    fixture.drops_requests = true;
+    fixture.advance_time(Duration::from_secs(6));
+    assert_eq!(take_bodies(&mut fixture), [create_report([2])]);
+}
