@@ -3,7 +3,9 @@
 //! Its row outlasts its outcome. An owner that has delegated or deleted a secret since must not find
 //! it in the old checkpoint, nor its key in the outcome.
 
-use leasehold_protocol::{BlockVersion, Outcome, Query};
+use leasehold_protocol::{
+    AbandonCause, BlockVersion, Continuation, DelegationInfo, Outcome, Query,
+};
 
 use super::{Viewer, is_readable_by_token};
 use crate::State;
@@ -30,6 +32,19 @@ impl State {
             && !is_readable_by_token(row, key, viewer)
             && (RecordReader::new(self).read_record(key).holder)
                 .is_none_or(|holder| holder.assignment.origin != origin)
+    }
+
+    /// Whether the `program_error` of `info` may quote a record that was taken from its name, and is
+    /// still private. An archived name has no keys, so its private prefixes stand for them.
+    pub(super) fn hides_abandoned_text(&self, info: &DelegationInfo, viewer: Viewer<'_>) -> bool {
+        let origin = info.assignment.origin;
+        let latest = self.find_info(self.find_latest_number(origin), false);
+        let continuation = latest.and_then(|latest| latest.end).map(|end| end.continuation);
+        matches!(
+            continuation,
+            Some(Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(_))))
+        ) && !viewer.reads_name(info.owner, origin)
+            && info.private_prefixes.iter().any(|it| self.maps.private.overlaps_prefix(it))
     }
 
     /// Returns what the outcome of `holder` names when a request locks `key`. That is public, and

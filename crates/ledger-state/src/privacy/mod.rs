@@ -41,6 +41,18 @@ pub enum Viewer<'a> {
     },
 }
 
+impl Viewer<'_> {
+    /// Whether it may read all private records of the name of `origin`, also after its end.
+    fn reads_name(self, owner: PrincipalId, origin: DelegationNumber) -> bool {
+        match self {
+            Self::Anonymous => false,
+            Self::Unrestricted => true,
+            Self::Principal(id, _) => id == owner,
+            Self::Holder { origin: held, readable } => held == origin && readable.is_none(),
+        }
+    }
+}
+
 impl PrivatePrefixes {
     /// `step` is 1 for a new name, and -1 for its outcome.
     pub fn count_prefixes(&mut self, prefixes: &KeyList, step: i64) {
@@ -64,6 +76,13 @@ impl PrivatePrefixes {
             start = encode_prefix(&key.as_bytes()[..length]);
         }
         false
+    }
+
+    /// Whether a declared prefix begins `prefix`, or `prefix` begins one.
+    fn overlaps_prefix(&self, prefix: &str) -> bool {
+        let next = self.private_prefixes.iterate_from(prefix.as_bytes()).next();
+        next.is_some_and(|(entry, _)| entry.starts_with(prefix.as_bytes()))
+            || self.covers_key(prefix)
     }
 }
 
@@ -191,17 +210,9 @@ impl State {
 
     /// Whether `viewer` may not read all private records of the name whose last row is `latest`.
     fn lacks_rights(&self, latest: &Delegation, viewer: Viewer<'_>) -> bool {
-        match viewer {
-            Viewer::Anonymous => true,
-            Viewer::Unrestricted => false,
-            Viewer::Principal(id, _) => {
-                let lease = self.find_lease(latest.assignment.lease).filter(|_| latest.is_active());
-                id != latest.lineage.owner && lease.is_none_or(|lease| lease.principal != id)
-            }
-            Viewer::Holder { origin, readable } => {
-                origin != latest.assignment.origin || readable.is_some()
-            }
-        }
+        let is_executor = matches!(viewer, Viewer::Principal(id, _) if latest.is_active()
+            && self.find_lease(latest.assignment.lease).is_some_and(|lease| lease.principal == id));
+        !is_executor && !viewer.reads_name(latest.lineage.owner, latest.assignment.origin)
     }
 
     fn hides_held_key(&self, row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
@@ -303,6 +314,12 @@ impl State {
         }
         // An archived delegation's successor may still be playing.
         let latest = self.find_delegation(self.find_latest_number(info.assignment.origin));
+        if info.program_error.is_some()
+            && (latest.is_some_and(|row| self.is_restricted(row, viewer))
+                || self.hides_abandoned_text(info, viewer))
+        {
+            info.program_error = Some("the text is private until the outcome".to_owned());
+        }
         let Some(row) = latest else { return };
         if let Some(keys) = &mut info.keys {
             // A taken key stays a secret only while some delegation has a private prefix of it.
@@ -312,11 +329,6 @@ impl State {
             };
             let visible = keys.iter().filter(|key| !is_hidden(key));
             *keys = KeyList::new(visible).expect("a subset of keys is valid");
-        }
-        if let Some(text) = &mut info.program_error
-            && self.is_restricted(row, viewer)
-        {
-            "the text is private until the outcome".clone_into(text);
         }
     }
 

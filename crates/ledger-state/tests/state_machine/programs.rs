@@ -88,6 +88,44 @@ fn a_failed_match_is_not_reassigned_and_is_abandoned_with_its_message() {
 }
 
 #[test]
+fn program_error_stays_private_while_the_owner_has_delegated_its_private_records_again() {
+    for (old_prefix, new_prefix) in [("hand/", "hand/"), ("hand/", "hand/a"), ("hand/a", "hand/")] {
+        let mut ledger = Ledger::new();
+        ledger.register_lease("executor");
+        ledger.submit(OWNER, Body::DeployProgram(Bytes::copy_from_slice(MODULE))).unwrap();
+        let create_request = |name, prefix| Delegate {
+            program: Some(create_program_terms(ProgramHash::compute(MODULE))),
+            private_prefixes: KeyList::new([prefix]).unwrap(),
+            ..create_delegate(name, &["hand/ace"])
+        };
+        let failed = ledger.submit_delegate(create_request("failed", old_prefix)).unwrap();
+        ledger.commit_value(failed, "7", Some(Ending::ProgramFailed("ace is 7".to_owned())));
+        let next = ledger.submit_delegate(create_request("next", new_prefix)).unwrap();
+        let shows_text = |ledger: &Ledger, signer: Option<PublicKey>| {
+            let (valid_until_height, access) = (Height(u64::MAX), Access::Reader);
+            let token = signer.map(|signer| Token {
+                chain_id: CHAIN_ID,
+                signer,
+                valid_until_height,
+                access,
+            });
+            let query = Query::Delegations { numbers: vec![failed.number], with_keys: false };
+            let viewer = ledger.state.find_viewer(token.as_ref());
+            format!("{:?}", ledger.state.answer_viewer(&query, viewer)).contains("ace is 7")
+        };
+        let list_results = |ledger: &Ledger| {
+            [None, Some(OTHER_OWNER), Some(OWNER)].map(|signer| shows_text(ledger, signer))
+        };
+        assert_eq!(list_results(&ledger), [false, false, true]);
+        ledger.advance_blocks(limits::RESUMABLE_BLOCKS + 50);
+        assert_eq!(ledger.answer_query(Query::Checkpoint(failed.number)), Answer::Checkpoint(None));
+        assert_eq!(list_results(&ledger), [false, false, true], "the row is archived");
+        ledger.commit_value(next, "7", Some(Ending::new_finish(b"", &[])));
+        assert_eq!(list_results(&ledger), [true; 3]);
+    }
+}
+
+#[test]
 fn a_resume_replaces_the_program_and_its_fuel_or_says_why_it_cannot() {
     let (mut ledger, number, corrected) = fail_match();
     let max_fuel = Parameters::default().max_call_fuel;
