@@ -137,7 +137,13 @@ pub fn list_restored_principals(
     if !restored.iter().any(can_administer) {
         let trusted =
             listed.iter().filter(|it| can_administer(it) && trusted_names.contains(&it.name));
-        trusted.for_each(|rights| principal_log::add_rights(&mut restored, rights));
+        for mut rights in trusted.cloned() {
+            // The key in the file may have been withdrawn in favor of one that remains.
+            if restored.iter().any(|it| it.name == rights.name && !it.keys.is_empty()) {
+                rights.keys.clear();
+            }
+            principal_log::add_rights(&mut restored, &rights);
+        }
     }
     let omitted_grants = diff_principals(&restored, &current);
     Ok((restored, omitted_grants))

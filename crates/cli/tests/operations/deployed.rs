@@ -345,6 +345,28 @@ fn restores_a_trusted_administrator_whose_only_key_was_withdrawn_during_the_outa
     Ok(())
 }
 
+#[test]
+fn restores_no_withdrawn_key_of_a_trusted_administrator_that_has_another() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    deployment.start_voters()?;
+    let old_key = deployment.run_command("key show deployment/profiles/admin/signing.key");
+    deployment.run_command("key generate new.key");
+    let new_key = deployment.run_command("key show new.key");
+    let (old_key, new_key) = (old_key.trim(), new_key.trim());
+    deployment.run_command(&format!("principal grant admin --key {new_key} {ADMIN}"));
+    deployment.run_command(&format!("backup saved {ADMIN}"));
+    deployment.run_command(&format!("principal withdraw admin --key {old_key} {ADMIN}"));
+    deployment.kill_nodes();
+    run_leasehold(&path, &format!("principal withdraw admin administer {ADMIN}")).unwrap_err();
+
+    deployment.run_command("restore saved --trust admin");
+    deployment.start_voters()?;
+    let principals = deployment.run_command(&format!("principal list {SHOP}"));
+    assert!(principals.contains(new_key) && !principals.contains(old_key), "{principals}");
+    Ok(())
+}
+
 /// A copied profile, like an SDK or a release without the principal log, leaves no record.
 #[test]
 fn restores_nothing_that_the_backup_has_withdrawn() -> Result<()> {
