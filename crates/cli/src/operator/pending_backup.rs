@@ -5,7 +5,9 @@ use std::fs::{File, Permissions};
 use std::io::{self, BufReader, Seek};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use leasehold_ledger_state::State;
@@ -61,11 +63,33 @@ impl PendingBackup {
     /// For a file system without `O_TMPFILE`, such as NFS.
     fn copy_file(&mut self) -> io::Result<()> {
         let mut copy = NamedTempFile::new_in(&self.directory)?;
+        // A host without a shell still gets its backup.
+        let _remover = FileRemover::spawn(copy.path());
         self.file.rewind()?;
         io::copy(&mut self.file, copy.as_file_mut())?;
         copy.as_file().sync_all()?;
         copy.persist_noclobber(&self.path)?;
         Ok(())
+    }
+}
+
+/// A process that removes a file when its input ends. Unlike a destructor or a signal handler, that
+/// also follows SIGKILL.
+struct FileRemover(Child);
+
+impl FileRemover {
+    fn spawn(path: &Path) -> io::Result<Self> {
+        let script = r#"trap '' HUP INT TERM; read -r line; rm -f -- "$0""#;
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).arg(path).stdin(Stdio::piped()).process_group(0);
+        command.spawn().map(Self)
+    }
+}
+
+impl Drop for FileRemover {
+    fn drop(&mut self) {
+        // `wait` closes the input first.
+        _ = self.0.wait();
     }
 }
 

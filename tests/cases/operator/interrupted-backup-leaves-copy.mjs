@@ -1,0 +1,26 @@
+// On a file system without O_TMPFILE, `backup` copies its file through a temporary name. strace makes the link
+// fail as it does there, and sends each signal just before the rename. No file may stay, because a backup has
+// private records. --control sends no signal, and expects only the backup.
+import { spawnSync } from "node:child_process";
+import fs from "node:fs";
+import { BINARY, Cluster, runMain } from "../support/process-cluster.mjs";
+
+await runMain(async (isControl) => {
+  const cluster = await Cluster.create(1);
+  await cluster.startNodes();
+  const leftovers = [];
+  for (const signal of ["SIGINT", "SIGHUP", "SIGKILL"]) {
+    const directory = fs.mkdtempSync(`${cluster.directory}/backups-`);
+    const injections = ["linkat:error=ENOENT"];
+    if (!isControl) injections.push(`renameat2:error=EINTR:signal=${signal}`);
+    const run = spawnSync("strace", [
+      ...["-f", "-o", "/dev/null", ...injections.map((it) => `--inject=${it}`)],
+      ...[BINARY, "backup", `${directory}/saved`, "--profile", `${cluster.directory}/admin.toml`],
+    ]);
+    const names = fs.readdirSync(directory);
+    if (isControl ? !names.includes("saved") : run.signal !== signal)
+      throw new Error(`backup ended with ${run.signal ?? run.status}: ${run.stderr}`);
+    leftovers.push(...names.filter((it) => it !== "saved").map((it) => `${it} after ${signal}`));
+  }
+  return { hasPassed: leftovers.length === 0, message: `temporary files: [${leftovers}]` };
+});
