@@ -53,3 +53,9 @@ The likely cause, not confirmed: `client_cut_from_leader` also drops messages be
 `UploadedCommit` was lost within the 5 blocks that remain.
 
 **Tests.** `adds_only_the_duration_of_each_election_after_the_first`, and the injected bug `report-ignored`.
+The case `checks/simulator-excuses-revert-after-delays` is expected to fail. It shows the first exemption on real processes, without a seed: at 2.4 s each way, 4 of 4 executors lose their leases.
+
+## A false alarm
+
+Seed 411059 of `309e413d` fails with `faulty executor 16 removed its healthy partner`, but both executors had failed. The primary lost power at 81.8 s, during a ledger outage. The standby was cut off at 92.3 s,
+and its `Promote` of 93.7 s never arrived. `check_partner_removal` takes a killed partner for healthy from 6 s after its restart, although it has lost its state. The check was left as it is.

@@ -20,3 +20,6 @@ one needless change of a standby and a protected fraction of 0.9948. That is pro
 | `scripts/check-congestion`, twice | 4 minutes and a release build | 100 s each |
 | `scripts/check-injected-bugs` | 2 hours | About 20 s for each of 68 patches, and 3,000 seeds and the scripted tests for each of 19 |
 | 100,000 seeds | 1 to 2 hours | 1.1 to 2.1 core-seconds each |
+
+**Tests.** The case `checks/release-run-is-not-recorded` is expected to fail until `long-runs.md` has the summary of a run in which every part passed.
+`history/lossy-congestion-removes-standbys` shows the needless standby changes.

@@ -5,7 +5,7 @@
 - **Cause.** Only the client that issues a token checks it, against the keys that it knows then.
 - **Fix.** That client also refuses its own later transactions that create such a key. A finish is exempt, since it makes every record public.
 - **Cost.** A transaction that names a key outside the original ones takes two more locks in the SDK. A program that hides public records without `filterOnly` now gets `invalid` when it creates one.
-- **Tests.** `check_of_readable_covers_keys_that_a_transaction_creates`. The case `known/hidden-key-is-public` is an expected failure, for the other client's key.
+- **Tests.** `check_of_readable_covers_keys_that_a_transaction_creates`. The case `known/hidden-key-is-public` is an expected failure, for the other client's key, and `known/key-created-before-token-is-public` for the issuer's own.
 
 ## Why the rest has no fix
 
@@ -21,3 +21,5 @@ So only the issuer can refuse, and it cannot know the key:
 | The executor checks the tokens of its channels | It misses the run above, and every write on a successor before the holder reconnects. Refusing the token then locks out the player, and the value stays public. |
 | Record each token on the ledger before it is valid | It would work, but `issue_token` would be asynchronous and cost a block. No released program could call it. |
 | Remember the keys that the issuer created before the token | It cannot see another writer delete them, so it would refuse valid tokens. A `read` before the token covers them exactly. |
+
+The argument above does not cover the issuer's own keys. The last row would fix that part, at the price of such refusals, which a stale snapshot causes too, and of a set of created keys that must follow each rejection and rollback. It was not built.

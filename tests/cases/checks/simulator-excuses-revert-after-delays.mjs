@@ -1,0 +1,26 @@
+// P5: the simulator's `connection_delay` holds messages for up to 2.5 s in each direction, and then excuses a lost
+// lease. No assumption does: the executor runs, is not paused, and reaches every voter. Here each message between
+// the executors and the voters takes DELAY_MS (2400) for 20 s. --control uses 500 ms.
+import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+
+await runMain(async (isControl) => {
+  const delayMs = isControl ? 500 : Number(process.env.DELAY_MS ?? 2400);
+  const cluster = await Cluster.create(4);
+  const links = await Promise.all(cluster.executors.map((it) => cluster.addLedgerProxies(it)));
+  await cluster.startNodes();
+  const client = await connect(cluster.profile);
+  const names = cluster.executors.map(({ name }) => name);
+  for (const name of names) {
+    const match = await client.delegate(name, { keys: [name], executor: name, autoRevoke: false });
+    setInterval(() => match.apply(new Transaction().add(name, 1)).catch(() => {}), 300);
+  }
+  await sleep(3000);
+  links.forEach((link) => (link.delayMs = delayMs));
+  await sleep(20_000);
+  const infos = await Promise.all(names.map((name) => client.getDelegation(name)));
+  const reasons = infos.filter(({ end }) => end?.isReverted).map(({ end }) => end.reason);
+  return {
+    hasPassed: reasons.length === 0,
+    message: `with ${delayMs} ms each way, ${reasons.length} of ${names.length} matches reverted [${reasons}]`,
+  };
+});
