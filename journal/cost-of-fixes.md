@@ -55,3 +55,20 @@ No run had a violation or a healthy revert. The host was contended in the first 
 
 A join now waits for its checkpoint (bug 148), so `peak-joins` misses its limit. In the one quiet round, executors used 4 to 8% more processor time.
 That and the lag of `trace-struct` rest on one pair of runs each.
+
+## `74aae873`
+
+No run had a violation, a healthy revert or a lost tick. The host was contended in the second round, which made one run of each commit invalid. Each cell has the valid runs.
+
+| Scenario | Figure | `310bec8` | `74aae873` |
+|---|---|---|---|
+| `failover` | Valid runs, and those that pass | 3, 3 | 2, 1 |
+| | p99 ack (limit 5 ms) | 3.0 to 3.2 ms | 3.1 and **5.3 ms** |
+| | p99 commit lag | 3.64 to 3.65 s | 3.65 to 3.70 s |
+| | Longest pause | 0.67 to 0.73 s | 0.71 to 0.74 s |
+| `storm` | Valid runs, and those that pass | 2, 2 | 3, 3 |
+| | Until the records are writable | 6.23 to 6.25 s | 6.23 to 6.26 s |
+| | Until the matches resume | 6.21 to 6.24 s | 6.54 to 6.55 s |
+| | p99 ack | 1.3 to 1.4 ms | 1.4 ms |
+
+Matches resume 0.3 s later. The cause of that, and of the one ack of 5.3 ms, was not investigated.
