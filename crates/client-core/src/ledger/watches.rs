@@ -160,12 +160,22 @@ impl Watches {
     }
 
     pub fn check_timeouts(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
-        let now = environment.now;
+        let (now, mut has_repeated_timeout) = (environment.now, false);
         for id in collect_ids(&self.active, |watch| now >= watch.retry_at) {
             if let Some(watch) = self.active.get_mut(&id).filter(|watch| watch.node.is_some()) {
                 (watch.timeout_count, watch.overload_time) = (watch.timeout_count + 1, None);
+                has_repeated_timeout |= watch.timeout_count > 1;
             }
             self.restart_watch(environment, nodes, id);
+        }
+        // Trying one node per timeout could outlast the retained blocks. Suspect nodes are probed
+        // in parallel, so the next timeout moves the watch to one that has answered.
+        if has_repeated_timeout {
+            for node in 0..nodes.get_count() as NodeIndex {
+                if !self.active.values().any(|watch| watch.node == Some(node)) {
+                    nodes.set_suspect(node, true);
+                }
+            }
         }
     }
 

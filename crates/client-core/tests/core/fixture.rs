@@ -74,9 +74,13 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
+        Self::with_node_count(5)
+    }
+
+    pub fn with_node_count(node_count: usize) -> Self {
         let config = CoreConfig {
             chain_id: CHAIN_ID,
-            node_count: 5,
+            node_count,
             connections_per_executor: 1,
             seed: [0; 32],
         };
@@ -324,7 +328,8 @@ impl Fixture {
             LedgerRequest::Query { id, query, .. } => {
                 LedgerResponse::Answer { id, height, answer: self.answer_query(query) }
             }
-            LedgerRequest::Submit { id, transaction } => {
+            LedgerRequest::Submit { id, transaction }
+            | LedgerRequest::Relay { id, transaction } => {
                 let signed = SignedTransaction::decode(transaction).unwrap();
                 return self.submissions.push_back(Submission { connection, id, signed });
             }

@@ -10,6 +10,7 @@ mod reachability;
 mod reconnects;
 mod recovery;
 mod requests;
+mod routes;
 mod slow_links;
 mod steps;
 mod subscribers;
