@@ -27,6 +27,8 @@ const VALIDITY_BLOCKS: u64 = 25;
 /// For a transaction that has expired before, as one does whose upload takes over 10 s.
 const LONG_VALIDITY_BLOCKS: u64 = 100;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 16 * 1024;
+/// A node reports the progress of an upload, at least once per TLS record: 4 s at the minimum rate.
+const MAX_UPLOAD_REPORT_DELAY_S: u64 = 5;
 /// A transaction that has waited longer than a block may have been sent to a former leader.
 const DISCOVERY_DELAY: Duration = Duration::from_millis(600);
 
@@ -147,11 +149,12 @@ impl Submissions {
         }
     }
 
-    /// Returns how long the large transactions that `node` has not answered may take to reach it.
+    /// Returns for how long the large transactions that `node` has not answered may keep it silent.
     pub fn get_upload_time(&self, node: NodeIndex) -> Duration {
         let sent = self.pending.values().filter(|entry| entry.is_sent_to(|target| target == node));
         let sizes = sent.flat_map(|entry| &entry.signed).map(|signed| signed.encoding.len() as u64);
-        Duration::from_secs(sizes.map(|byte_count| byte_count / MIN_UPLOAD_BYTES_PER_S).sum())
+        let upload_time_s: u64 = sizes.map(|byte_count| byte_count / MIN_UPLOAD_BYTES_PER_S).sum();
+        Duration::from_secs(upload_time_s.min(MAX_UPLOAD_REPORT_DELAY_S))
     }
 
     pub fn start_submission(

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::wire::LedgerRequest;
-use leasehold_protocol::{Height, NodeIndex, WatchFilter};
+use leasehold_client_core::{Peer, RequestOptions};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::{Body, DelegationNumber, Height, NodeIndex, WatchFilter};
 
-use crate::fixture::{Fixture, STEP};
+use crate::fixture::{Fixture, STEP, Submission};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -35,4 +36,49 @@ fn moves_a_watch_past_any_number_of_failed_nodes_within_the_retained_blocks() {
         let delay = measure_watch_delay(node, answers_status);
         assert!(delay < 9 * SECOND, "{delay:?} to node {node}, answers_status {answers_status}");
     }
+}
+
+/// Each delegation number adds 8 bytes.
+fn start_submission(fixture: &mut Fixture, number_count: usize) {
+    let body = Body::Revoke(vec![DelegationNumber(1 << 55); number_count]);
+    fixture.core.start_submission(
+        fixture.now,
+        fixture.key.clone(),
+        body,
+        RequestOptions::default(),
+    );
+    fixture.exchange_messages();
+}
+
+fn get_node(fixture: &Fixture, submission: &Submission) -> NodeIndex {
+    let Peer::Ledger(node) = fixture.peers[&submission.connection] else { panic!("an executor") };
+    node
+}
+
+#[test]
+fn leaves_a_silent_leader_during_large_writes() {
+    let mut fixture = Fixture::new();
+    start_submission(&mut fixture, 1);
+    let first = fixture.submissions.pop_front().unwrap();
+    fixture.silent_nodes.insert(0);
+    for _ in 0..14 {
+        start_submission(&mut fixture, 8000);
+        fixture.advance_time(SECOND / 2);
+    }
+    let copy = fixture.submissions.pop_front().expect("a voter relays within 7 s");
+    assert!(copy.signed.id == first.signed.id && get_node(&fixture, &copy) != 0);
+}
+
+#[test]
+fn keeps_the_leader_whose_upload_reports_are_one_tls_record_apart() {
+    let mut fixture = Fixture::new();
+    start_submission(&mut fixture, 15_000);
+    let submission = fixture.submissions.pop_front().unwrap();
+    fixture.silent_nodes.insert(0);
+    // A record takes 4 s at the minimum rate.
+    for _ in 0..7 {
+        fixture.advance_time(4 * SECOND + 4 * STEP);
+        fixture.send_from_ledger(submission.connection, LedgerResponse::Received { id: 0 });
+    }
+    assert!(fixture.peers.contains_key(&submission.connection) && fixture.submissions.is_empty());
 }
