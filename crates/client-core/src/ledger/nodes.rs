@@ -53,6 +53,8 @@ pub(crate) struct Nodes {
     term: u64,
     /// The voter that relays transactions while `leader` does not answer.
     relay: Option<NodeIndex>,
+    /// `relay` could not relay a transaction, so the next `update_route` prefers any other voter.
+    has_relay_failed: bool,
     /// A status or a submission has tested the assumption.
     is_leader_known: bool,
     discover_at: Time,
@@ -74,6 +76,7 @@ impl Nodes {
             leader: 0,
             term: 0,
             relay: None,
+            has_relay_failed: false,
             is_leader_known: false,
             discover_at: environment.now,
             height: Height::ZERO,
@@ -149,10 +152,12 @@ impl Nodes {
                 })
         };
         // Clients start at different voters, which spreads their load.
+        let first = (self.relay).map_or(self.next_node as NodeIndex, |relay| {
+            relay + NodeIndex::from(self.has_relay_failed)
+        });
         let voter_count = self.get_voter_count();
-        let rotation =
-            (0..voter_count).map(|offset| (self.next_node as NodeIndex + offset) % voter_count);
-        let relay = self.relay.into_iter().chain(rotation).find(can_relay);
+        let relay = (0..voter_count).map(|offset| (first + offset) % voter_count).find(can_relay);
+        self.has_relay_failed = false;
         std::mem::replace(&mut self.relay, relay) != relay
     }
 
@@ -182,6 +187,8 @@ impl Nodes {
                 hint.filter(|&hint| node == relay && hint != self.leader && self.is_voter(hint))
             {
                 (self.leader, self.relay) = (hint, None);
+            } else {
+                self.has_relay_failed |= node == relay;
             }
         } else if self.leader == node {
             let next_voter = (node + 1) % self.get_voter_count();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use leasehold_client_core::{Peer, RequestOptions};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Body, DelegationNumber, Height, NodeIndex, WatchFilter};
+use leasehold_protocol::{Body, DelegationNumber, Error, Height, NodeIndex, WatchFilter};
 
 use crate::fixture::{Fixture, STEP, Submission};
 
@@ -81,4 +81,28 @@ fn keeps_the_leader_whose_upload_reports_are_one_tls_record_apart() {
         fixture.send_from_ledger(submission.connection, LedgerResponse::Received { id: 0 });
     }
     assert!(fixture.peers.contains_key(&submission.connection) && fixture.submissions.is_empty());
+}
+
+#[test]
+fn tries_each_voter_when_relays_have_no_leader() {
+    let mut fixture = Fixture::new();
+    start_submission(&mut fixture, 1);
+    fixture.submissions.clear();
+    fixture.silent_nodes.insert(0);
+    fixture.advance_time(2 * SECOND);
+    let mut relays = Vec::new();
+    for index in 0..4 {
+        let copy = fixture.submissions.pop_front().expect("a voter relays the transaction");
+        relays.push(get_node(&fixture, &copy));
+        let id = copy.id;
+        let response = match index {
+            0 => LedgerResponse::Refused { id, error: Error::NotLeader { leader: None } },
+            1 => LedgerResponse::Undecided { id, leader: None },
+            _ => LedgerResponse::Refused { id, error: Error::Unavailable(String::new()) },
+        };
+        fixture.send_from_ledger(copy.connection, response);
+        fixture.advance_time(STEP);
+    }
+    relays.sort_unstable();
+    assert_eq!(relays, [1, 2, 3, 4]);
 }
