@@ -155,17 +155,32 @@ is_on_chain() {
 # A restore learns from these copies of the withdrawals after its backup. The host can run another
 # chain than this directory names, if that is an old copy or a restore was never installed.
 copy_last_principals() {
-    is_ledger_node "$name" || return 0
-    mkdir -p "$deployment/last-principals"
-    for id in $({ run_on_host "cat $target/genesis.toml" 2>/dev/null | read_setting chain_id &&
-        echo "$chain_id"; } | uniq); do
+    copy_status=0
+    mkdir -p "$deployment/last-principals" || return
+    host_genesis=$(read_host_file "$target/genesis.toml") || copy_status=1
+    for id in $({ echo "$host_genesis" | read_setting chain_id && echo "$chain_id"; } | uniq); do
         copy=$deployment/last-principals/$name-$id.toml
-        if run_on_host "cat /var/lib/leasehold/$name-$id/last-principals.toml" 2>/dev/null >"$copy.new"; then
-            mv "$copy.new" "$copy"
-        else
-            rm "$copy.new"
-        fi
+        principals=$(read_host_file "/var/lib/leasehold/$name-$id/last-principals.toml") ||
+            { copy_status=1 && continue; }
+        [ -n "$principals" ] || continue
+        printf '%s\n' "$principals" >"$copy.new" && sync "$copy.new" && mv "$copy.new" "$copy" &&
+            sync "$deployment/last-principals" "$deployment" || copy_status=1
     done
+    return "$copy_status"
+}
+
+# Prints nothing if the file does not exist, and fails for any other error.
+read_host_file() {
+    run_on_host "[ ! -e $1 ] || cat $1"
+}
+
+# A failure does not keep the other nodes from being stopped.
+try_copy_last_principals() {
+    is_ledger_node "$name" || return 0
+    copy_last_principals && return
+    echo "cannot copy the last principals of $name, so a restore could revive a withdrawn key:" \
+        "repeat this command before a restore" >&2
+    exit_status=1
 }
 
 # Stops a voter only while the other four are current, and an executor host only while the other
@@ -193,7 +208,7 @@ stop_node() {
     if is_ledger_node "$name" && [ -n "$running_executors" ]; then
         echo "stopping no ledger node, because these still run:$running_executors" >&2 && exit 1
     elif run_on_host "systemctl stop $unit"; then
-        copy_last_principals
+        try_copy_last_principals
         echo "stopped $name"
     elif is_running; then
         echo "cannot stop $name, which still runs on $host" >&2 && exit_status=1
@@ -206,7 +221,7 @@ stop_node() {
 # Needs no ledger, and rolls back what is not committed. A host that fails does not stop the others.
 kill_node() {
     if run_on_host "[ ! -e /etc/systemd/system/$unit ] || { $kill_commands; }"; then
-        copy_last_principals
+        try_copy_last_principals
         echo "killed $name"
     else
         echo "cannot kill $name: make sure that $host is off" >&2
