@@ -73,8 +73,14 @@ async fn rotate_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
     }
     let new_key = load_public_key(&next_path)?;
     submit_edit(client, profile, PrincipalEdit::Grant(select_key(&principal, new_key))).await?;
-    save_signing_key(&previous_path, &old_key)?;
-    fs::rename(next_path, path)?;
+    (save_signing_key(&previous_path, &old_key).and_then(|()| fs::rename(next_path, path)))
+        .with_context(|| {
+            format!(
+                "the grant of key {new_key} took effect, but {} still has the old key; run the \
+                 command again",
+                path.display()
+            )
+        })?;
     print_line!("{} now has key {new_key} of principal {:?}", path.display(), principal.name);
     print_line!("install it, then run `leasehold key retire {}`", path.display());
     Ok(())
@@ -112,7 +118,9 @@ async fn retire_key(profile: &ProfileArguments, path: &Path) -> Result<()> {
         Err(error) if error.downcast_ref().is_some_and(is_absent_right) => {}
         result => result?,
     }
-    fs::remove_file(previous_path)?;
+    fs::remove_file(&previous_path).with_context(|| {
+        format!("the withdrawal took effect, but {} cannot be removed", previous_path.display())
+    })?;
     print_line!("withdrew key {old_key} of principal {:?}", principal.name);
     Ok(())
 }

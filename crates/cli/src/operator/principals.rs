@@ -61,7 +61,8 @@ async fn change_principal(
         create_edit(Principal { name: name.clone(), keys, permissions }),
     )
     .await?;
-    let principals = client.list_principals().await?;
+    let principals = (client.list_principals().await)
+        .context("the change took effect, but the principal cannot be read")?;
     principals.iter().filter(|info| info.principal.name == name).for_each(print_principal);
     Ok(())
 }
@@ -82,7 +83,10 @@ pub async fn submit_edit(
         PrincipalEdit::Grant(principal) => {
             let changes = list_changes(principal, Grant, AddKey);
             let body = Body::Administer { principal: principal.name.clone(), changes };
-            record_edits(slice::from_ref(&edit), Some(client.submit(body).await?.height))
+            let height = client.submit(body).await?.height;
+            record_edits(slice::from_ref(&edit), Some(height)).context(
+                "the grant took effect, but a restore would not repeat it; run the command again",
+            )
         }
         PrincipalEdit::Withdraw(principal) => {
             // A full disk must not keep an administrator from withdrawing a stolen key.
@@ -97,8 +101,18 @@ pub async fn submit_edit(
                 let absent = find_absent_rights(client, principal).await?;
                 record_edits(&[PrincipalEdit::Withdraw(absent)], None)?;
             }
-            result?;
-            recording.context("the withdrawal took effect, but a restore would not repeat it")
+            match (result, recording) {
+                (Ok(_), recording) => recording
+                    .context("the withdrawal took effect, but a restore would not repeat it"),
+                // An operator relies on the record while the ledger is down.
+                (Err(error), Err(cause))
+                    if !is_wrong_request(&error) && !is_absent_right(&error) =>
+                {
+                    Err(error)
+                        .context(format!("a restore would not repeat the withdrawal ({cause:#})"))
+                }
+                (Err(error), _) => Err(error.into()),
+            }
         }
     }
 }
