@@ -78,23 +78,52 @@ print_permission_commands() {
         find $1 \( $is_secret -o -name started \) -exec chown -hR $user: {} +"
 }
 
+# A node exits at a failed write, so a copy of $2 KiB to the directory $1 must not fill its disk even
+# briefly. Some file systems report a size of 0.
+print_space_check() {
+    printf '%s\n' "if df -Pk $1 | awk 'NR == 2 && \$2 > 0 && \$4 < $2' | grep -q .; then
+        echo '$host has less than $2 KiB free in $1' >&2; exit 1; fi"
+}
+
+# Prints the name of the chain's import or backup if the host has an intact copy. That file can be
+# as large as the state, so the disk may have no space for a second one.
+find_installed_first_state() {
+    for file in "$nodes/$name"/backup-*.bin "$nodes/$name"/import-*.bin; do
+        [ -e "$file" ] || continue
+        checksum=$(run_on_host "cat $target/${file##*/} 2>/dev/null | cksum" </dev/null)
+        [ "$checksum" != "$(cksum <"$file")" ] || { echo "${file##*/}" && return; }
+    done
+}
+
+# Prints the size in KiB of the files that the arguments of `du` select.
+measure_size() {
+    du -skL --apparent-size "$@" | cut -f 1
+}
+
 # Copies this machine's `leasehold` and the node's files to its host, and starts or restarts it.
 install_node() {
     # A broken connection looks like the end of the input, and a power loss empties unsynced files.
     # So each file gets its name only when it is complete and synced.
     binary=$(command -v leasehold)
-    run_on_host "set -e; cd /usr/local/bin; cat >leasehold.new
+    size=$(measure_size "$binary")
+    run_on_host "set -e; cd /usr/local/bin; rm -f leasehold.new; trap 'rm -f leasehold.new' EXIT
+        $(print_space_check /usr/local/bin "$size")
+        cat >leasehold.new
         [ \"\$(cksum <leasehold.new)\" = '$(cksum <"$binary")' ]
         chmod 755 leasehold.new; sync leasehold.new; mv leasehold.new leasehold; sync ." <"$binary"
-    file_count=$(find -L "$nodes/$name" -type f ! -name 'signing.*.key' | wc -l)
+    installed=$(find_installed_first_state)
+    size=$(measure_size ${installed:+"--exclude=$installed"} "$nodes/$name")
+    file_count=$(find -L "$nodes/$name" -type f ! -name 'signing.*.key' ! -name "$installed" | wc -l)
     # The first state of an earlier chain is deleted, once the new genesis file is synced.
     hash_pattern='????????????????'
     # The pattern excludes the keys that a rotation has replaced. An executor of another chain is
     # killed, because it would wait forever to hand its delegations back.
-    tar -C "$nodes" --exclude='signing.*.key' --mode=go= -chf - "$name" | run_on_host "set -e
+    tar -C "$nodes" --exclude='signing.*.key' ${installed:+"--exclude=$installed"} --mode=go= \
+        -chf - "$name" | run_on_host "set -e
         id $user >/dev/null 2>&1 || useradd --system --shell /usr/sbin/nologin $user
         install -d -o root -g root -m 755 /etc/leasehold /var/lib/leasehold
-        rm -rf $staging; mkdir -m 700 $staging
+        rm -rf $staging; trap 'rm -rf $staging' EXIT; mkdir -m 700 $staging
+        $(print_space_check /etc/leasehold "$size")
         tar -C $staging --no-same-owner -xf -
         cd $staging/$name
         [ \$(find . -type f | wc -l) -eq $file_count ]
