@@ -118,6 +118,8 @@ install_node() {
     hash_pattern='????????????????'
     # The pattern excludes the keys that a rotation has replaced. An executor of another chain is
     # killed, because it would wait forever to hand its delegations back.
+    # A command that root ran can have created data files, whose owner systemd does not change.
+    # That `chown` fails without a data directory, or if the running node deletes a file.
     tar -C "$nodes" --exclude='signing.*.key' ${installed:+"--exclude=$installed"} --mode=go= \
         -chf - "$name" | run_on_host "set -e
         id $user >/dev/null 2>&1 || useradd --system --shell /usr/sbin/nologin $user
@@ -142,6 +144,7 @@ install_node() {
         systemctl daemon-reload
         systemctl enable $unit
         sync -f /etc/systemd/system
+        chown -fhR $user: $state/ || true
         systemctl restart $unit"
 }
 
