@@ -104,11 +104,13 @@ groups:
         annotations:
           summary: "Matches of program {{ $labels.program }} keep missing ticks."
 
-      # Without a leader nobody counts the current voters, so those that answer are counted too.
+      # Without a leader nobody counts the current voters, so those that answer are counted too,
+      # and those that know a leader, because a voter that keeps restarting answers at times.
       - alert: LeaseholdVoterMissing
         expr: >-
           max by (job) (leasehold_ledger_current_voters and on (job, instance) leasehold:leader) < 5
           or sum by (job) (up{job="leasehold", kind="voter"}) < 5
+          or sum by (job) (leasehold_ledger_has_leader{kind="voter"}) < 5
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -128,18 +130,31 @@ groups:
         annotations:
           summary: No three voters have computed the same state, so the chain waits.
 
+      # The height of a node that replays its log changes too, but exceeds no earlier one. Nor does
+      # that of a new chain, so a node that advances after its recovery also counts as progress.
       - alert: LeaseholdLedgerStalled
         expr: >-
           max by (job) (changes(leasehold_ledger_height[20s])) == 0
           or max by (job) (up{job="leasehold", kind="voter"}) == 0
+          or (
+            max by (job) (max_over_time(leasehold_ledger_height[20s]))
+              <= max by (job) (max_over_time(leasehold_ledger_height[1h] offset 20s))
+            unless on (job) (
+              changes(leasehold_ledger_height[20s]) > 0
+              and resets(leasehold_ledger_height[20s]) == 0
+              and on (job, instance) min_over_time(up[20s]) == 1
+              and on (job, instance) max_over_time(leasehold_ledger_role{role="recovering"}[20s]) == 0
+            )
+          )
         for: 10s
         labels: { severity: critical }
         annotations:
           summary: The ledger commits no blocks.
 
+      # One restart changes `up` twice at most.
       - alert: LeaseholdNodeDown
-        expr: up{job="leasehold"} == 0
+        expr: up{job="leasehold"} == 0 or changes(up{job="leasehold"}[3m]) >= 8
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.node }} does not answer."
+          summary: "{{ $labels.node }} does not answer, or keeps restarting."

@@ -77,3 +77,63 @@ tests:
           - { labels: '{alertname="LeaseholdStateDisputed", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdLedgerStalled", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdNodeDown", job="leasehold", node="ledger-2"}', value: 1 }
+
+  # From 1m no block commits, and one voter keeps restarting and replaying its log.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", instance="a", kind="voter"}', values: 1x12 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 1 0 1 }
+      - { series: 'leasehold_ledger_height{job="leasehold", instance="a", kind="voter"}', values: 0+12x12 18 stale 93 60 stale 76 18 stale 93 60 stale 76 18 stale 93 60 stale 76 18 stale 93 60 stale 76 18 stale 93 60 stale 76 18 stale 93 60 stale 76 }
+      - { series: 'leasehold_ledger_role{job="leasehold", instance="a", kind="voter", role="recovering"}', values: 0x12 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 1 stale 1 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="a", kind="voter"}', values: 1x12 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 }
+      - { series: 'up{job="leasehold", instance="b", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="b", kind="voter"}', values: 1x12 0x40 }
+      - { series: 'up{job="leasehold", instance="c", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="c", kind="voter"}', values: 1x12 0x40 }
+      - { series: 'up{job="leasehold", instance="d", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="d", kind="voter"}', values: 1x12 0x40 }
+      - { series: 'up{job="leasehold", instance="e", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="e", kind="voter"}', values: 1x12 0x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[28s]) == 6)
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdLedgerStalled"}', value: 1 }
+          - { labels: '{alertname="LeaseholdVoterMissing"}', value: 1 }
+          - { labels: '{alertname="LeaseholdNodeDown"}', value: 1 }
+
+  # A voter restarts twice and replays its log, while another one's height advances.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", instance="a", kind="voter"}', values: 1x12 0x3 1x15 0x3 1x30 }
+      - { series: 'leasehold_ledger_height{job="leasehold", instance="a", kind="voter"}', values: 0+12x12 stale _x3 10+50x3 250+12x11 stale _x3 10+90x3 490+12x26 }
+      - { series: 'leasehold_ledger_role{job="leasehold", instance="a", kind="voter", role="recovering"}', values: 0x12 stale _x3 1x3 0x11 stale _x3 1x3 0x26 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="a", kind="voter"}', values: 1x12 stale _x3 0x3 1x11 stale _x3 0x3 1x26 }
+      - { series: 'up{job="leasehold", instance="b", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="b", kind="voter"}', values: 1x60 }
+      - { series: 'up{job="leasehold", instance="c", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="c", kind="voter"}', values: 1x60 }
+      - { series: 'up{job="leasehold", instance="d", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="d", kind="voter"}', values: 1x60 }
+      - { series: 'up{job="leasehold", instance="e", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="e", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_height{job="leasehold", instance="b", kind="voter"}', values: 0+12x60 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[5m])', eval_time: 5m, exp_samples: [] }
+
+  # A new chain with lower heights replaces the old one at 1m, and has an election at 3m.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", instance="a", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_height{job="leasehold", instance="a", kind="voter"}', values: 9000+12x11 0+12x48 }
+      - { series: 'leasehold_ledger_role{job="leasehold", instance="a", kind="voter", role="recovering"}', values: 0x11 1 0x47 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="a", kind="voter"}', values: 1x11 0 1x22 0 1x23 }
+      - { series: 'up{job="leasehold", instance="b", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="b", kind="voter"}', values: 1x60 }
+      - { series: 'up{job="leasehold", instance="c", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="c", kind="voter"}', values: 1x60 }
+      - { series: 'up{job="leasehold", instance="d", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="d", kind="voter"}', values: 1x60 }
+      - { series: 'up{job="leasehold", instance="e", kind="voter"}', values: 1x60 }
+      - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="e", kind="voter"}', values: 1x60 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[210s])', eval_time: 5m, exp_samples: [] }
