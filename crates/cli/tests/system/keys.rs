@@ -89,6 +89,23 @@ fn repeated_join_gets_already_added_before_the_release_of_its_key_commits() {
     });
 }
 
+#[test]
+fn repeated_join_on_an_outdated_handle_gets_already_added() {
+    run_system(keep_defaults, async |system| {
+        let game = system.client.delegate("match").keys(["ann"]).await?;
+        for (slot, key) in (1..).zip(["bob", "cy", "dan"]) {
+            let other = system.client.attach("match").slot(slot).await?;
+            game.add_keys([key]).request_id(key).await?;
+            game.apply(Transaction::new().release(key)).await?;
+            assert_eq!(
+                get_error_code(other.add_keys([key]).request_id(key).await),
+                "already_added"
+            );
+        }
+        Ok(())
+    });
+}
+
 /// Applies a subscriber's updates until its state equals the executor's.
 async fn follow_updates(
     events: &mut EventStream,

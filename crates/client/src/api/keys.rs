@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::{
-    self as protocol, AddKeys, AdditionStatus, Answer, Body, Continuation, DelegationNumber,
-    Effect, End, KeyList, Query,
+    self as protocol, AddKeys, AdditionStatus, Answer, Body, Continuation, DelegationInfo,
+    DelegationNumber, Effect, End, Height, KeyList, Query,
 };
 
 use crate::{
@@ -158,9 +158,10 @@ impl AdditionBuilder {
         let Effect::KeysAdded { delegation, addition_count } = submitted.effect else {
             return Err(Error::unexpected_response());
         };
-        let is_repetition = addition_count <= known_count;
+        let is_known = addition_count <= known_count;
         let addition = (delegation, addition_count);
-        let state = wait_for_addition(&handle, addition, &added_keys, is_repetition).await?;
+        let state =
+            wait_for_addition(&handle, addition, &added_keys, is_known, submitted.height).await?;
         handle.use_readable_check(|check, (table, _)| {
             check.added_table = Some(table.clone());
             Ok(())
@@ -170,12 +171,14 @@ impl AdditionBuilder {
 }
 
 /// Only the ledger knows an addition's result. Until a checkpoint covers it, a successor can decide
-/// it differently, and the name's outcome returns it.
+/// it differently, and the name's outcome returns it. `is_known` means that the handle had seen the
+/// addition before the call, whose transaction is in the block at `receipt_height`.
 async fn wait_for_addition(
     handle: &Delegation,
     (delegation, addition): (DelegationNumber, u32),
     keys: &KeyList,
-    is_repetition: bool,
+    is_known: bool,
+    receipt_height: Height,
 ) -> Result<Arc<State>> {
     let client = handle.get_client();
     let (deadline, mut delay) =
@@ -204,6 +207,14 @@ async fn wait_for_addition(
             }
         }
         if is_committed {
+            // A checkpoint can cover only the additions of earlier blocks.
+            let is_repetition = is_known
+                || joined_state.is_none()
+                    && read_error.is_none()
+                    && matches!(
+                        read_latest_info(handle).await,
+                        Ok((_, Some(info))) if info.committed_height <= receipt_height
+                    );
             return joined_state.ok_or_else(|| match read_error {
                 Some(error) => {
                     describe_unusable(&format!("they joined and paid, but then {error}"))
@@ -249,17 +260,20 @@ async fn check_readable(handle: &Delegation, keys: &KeyList) -> Result<()> {
     {
         return Ok(());
     }
-    let query = Query::DelegationByOrigin(handle.get_placement().assignment.origin);
-    let (height, Answer::Delegations(found)) =
-        handle.get_client().query(query, ReadOptions::default()).await?
-    else {
-        return Err(Error::unexpected_response());
-    };
-    let closed_slots = found.iter().flatten().next().map_or(0, |info| info.terms.closed_slots);
+    let (height, info) = read_latest_info(handle).await?;
+    let closed_slots = info.map_or(0, |info| info.terms.closed_slots);
     handle.use_readable_check(|check, (_, private)| {
         check.remove_invalid_tokens(height, closed_slots);
         check.check_added_keys(keys, private)
     })
+}
+
+async fn read_latest_info(handle: &Delegation) -> Result<(Height, Option<DelegationInfo>)> {
+    let query = Query::DelegationByOrigin(handle.get_placement().assignment.origin);
+    match handle.get_client().query(query, ReadOptions::default()).await? {
+        (height, Answer::Delegations(mut found)) => Ok((height, found.pop().flatten())),
+        _ => Err(Error::unexpected_response()),
+    }
 }
 
 fn is_final_end(error: &Error) -> bool {

@@ -1,0 +1,22 @@
+// A repeated `add_keys` gets `already_added` if one of its keys was released (KEY-7, "Retries" of docs/keys.md).
+// The repetition comes from a second handle that was open before the join, and the release is applied but not
+// yet committed. With --control it comes from the handle that made the join.
+import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+
+const MAX_ATTEMPT_COUNT = 10;
+
+await runCase("the repetition gets already_added", [], async ({ client }) => {
+  await client.write(new Transaction().add("wallet/ann", 1000));
+  for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    const [name, pool, seat] = ["match", "pool", "seat"].map((kind) => `${kind}/${attempt}`);
+    const game = await client.delegate(name, { keys: [pool], checkpointIntervalMs: 600_000 });
+    const other = await client.attach(name, { slot: 1 });
+    const options = { fees: [{ source: "wallet/ann", target: pool, amount: 10 }] };
+    await game.addKeys([seat], options);
+    await game.apply(new Transaction().release(seat));
+    const error = await (isControl ? game : other).addKeys([seat], options).catch((it) => it);
+    if (error?.code !== "already_added")
+      return [`the repetition gets ${error ? `${error.code}: ${error.message}` : "no error"}`];
+  }
+  return [];
+});
