@@ -188,7 +188,7 @@ internal sealed class Driver : IDisposable
         {
             if (handles.TryGetValue(nativeEvent.Id, out var handle)) handle.HandleEvent(nativeEvent, (Fields?)value);
         }
-        else if (calls.Remove(nativeEvent.Id, out var call))
+        else if (calls.TryGetValue(nativeEvent.Id, out var call))
         {
             if (nativeEvent.Kind == EventKind.Result) call.TrySetResult(value);
             else
@@ -196,6 +196,8 @@ internal sealed class Driver : IDisposable
                 handles.Remove(nativeEvent.Id);
                 call.TrySetException(new LeaseholdException((Fields)value!));
             }
+            // Last, so that FailPendingWork finds the call after a failed allocation.
+            calls.Remove(nativeEvent.Id);
         }
     }
 }
