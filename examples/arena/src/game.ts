@@ -291,7 +291,8 @@ export class Game {
       await retryUntilKnown(() => handle.addKeys(keys, options));
     } catch (error) {
       if (hasCode(error, LATE_JOIN_CODES)) return false;
-      throw error;
+      // An earlier attempt has paid for the seat, and the match has since ended or released the sword.
+      if (!hasCode(error, ["already_added"])) throw error;
     }
     playerNames.push(player.name);
     this.#assignSeat(player, match);

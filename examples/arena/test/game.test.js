@@ -94,3 +94,22 @@ test("removes only a silent player from the lobby", async (context) => {
   await game.removeAbsentPlayers();
   assert.deepEqual(game.describeSession(present).lobby, [present.name]);
 });
+
+test("seats a late player whose retry finds that the first attempt has paid", async (context) => {
+  await game.leaveLobby(await game.findPlayer("f"));
+  const [gil, hal] = await Promise.all(["g", "h"].map((secret) => game.findPlayer(secret)));
+  await game.joinMatch(gil);
+  await game.startMatch(gil);
+  const { handle } = gil.seat.match;
+  const addKeys = handle.addKeys.bind(handle);
+  const { mock } = context.mock.method(handle, "addKeys", () =>
+    Promise.reject(new LeaseholdError("already_added", "a key was released")),
+  );
+  mock.mockImplementationOnce(async (...parameters) => {
+    await addKeys(...parameters);
+    throw new LeaseholdError("outcome_unknown", "the response was lost");
+  });
+  await game.joinMatch(hal);
+  assert.equal(hal.seat.match, gil.seat.match);
+  assert.equal(await readBalance(hal), 90n);
+});
