@@ -2,11 +2,13 @@
 
 mod clock;
 mod cores;
+mod file_owner;
 mod process;
 mod scheduling;
 
 pub use clock::{read_clock, read_thread_clock};
 pub use cores::{find_core, list_cores, pin_to_core, reserve_cores, set_affinity};
+pub use file_owner::run_as_directory_owner;
 pub use process::{
     block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
 };

@@ -94,7 +94,13 @@ fn is_node_failure(error: &anyhow::Error) -> bool {
 /// Saves the state in the data directory of a stopped ledger node.
 pub fn save_offline_backup(config: &LedgerConfig, path: &Path) -> Result<()> {
     let mut backup = PendingBackup::create(path)?;
-    let (position, state) = leasehold_ledger::load_last_state(config)?;
+    // Opening the storage can create files, which the node must be able to write at its next start.
+    let directory = &config.data_dir;
+    let (position, state) = leasehold_os::run_as_directory_owner(
+        directory,
+        |error| tracing::warn!(%error, "new files in {} will belong to root", directory.display()),
+        || leasehold_ledger::load_last_state(config),
+    )?;
     state.write_snapshot(&mut backup.file)?;
     let expected_hash = state.get_hash();
     drop(state);

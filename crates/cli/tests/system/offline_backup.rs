@@ -1,6 +1,7 @@
 //! `leasehold ledger --save-backup` saves every block of an intact node, and refuses other nodes.
 
 use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, chown};
 use std::process::Output;
 
 use anyhow::Result;
@@ -56,6 +57,31 @@ fn saves_the_snapshot_and_the_log_of_a_stopped_intact_node() {
         let stopped_nodes = [0, 3, 4].map(NodeId::Ledger);
         stopped_nodes.iter().try_for_each(|&node| system.restart_node(node))?;
         stopped_nodes.iter().try_for_each(|&node| system.wait_until_serving(node, TIMEOUT))?;
+        Ok(())
+    });
+}
+
+#[test]
+fn creates_files_in_the_data_directory_as_its_owner() {
+    run_system(keep_defaults, async |system| {
+        let (node, directory) = (NodeId::Ledger(0), tempfile::tempdir()?);
+        system.client.write(Transaction::new().put("last", "committed")).await?;
+        system.kill_node(node)?;
+        // The command writes this file again, as in a data directory of an older release.
+        let hash_path = list_files(system, node, "first-state-hash")?.remove(0);
+        let data_directory = hash_path.parent().expect("the file is in the data directory");
+        fs::remove_file(&hash_path)?;
+        if rustix::process::geteuid().is_root() {
+            chown(data_directory, Some(54_321), Some(54_322))?;
+        }
+        let mut command = create_node_command(system, node, "");
+        let output =
+            command.arg("--save-backup").arg(directory.path().join("backup")).output().await?;
+        assert!(output.status.success(), "{output:?}");
+        let get_owner = |path| fs::metadata(path).map(|it| (it.uid(), it.gid()));
+        assert_eq!(get_owner(hash_path.as_path())?, get_owner(data_directory)?);
+        system.restart_node(node)?;
+        system.wait_until_serving(node, TIMEOUT)?;
         Ok(())
     });
 }
