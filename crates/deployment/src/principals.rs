@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use leasehold_config::{
-    CONFIG_VERSION, generate_signing_key, load_signing_key, load_versioned_toml, save_signing_key,
-    save_toml,
+    CONFIG_VERSION, generate_signing_key, load_signing_key, load_versioned_toml, save_durable_toml,
+    save_signing_key,
 };
 use leasehold_protocol::{Permission, Principal};
 use serde::{Deserialize, Serialize};
@@ -105,7 +105,7 @@ pub fn update_principals(
     }
     principals.iter_mut().for_each(|principal| principal.keys.clear());
     let file = PrincipalsFile { version: CONFIG_VERSION, principals };
-    save_toml(&directory.join(PRINCIPALS_FILE), &file)?;
+    save_durable_toml(&directory.join(PRINCIPALS_FILE), &file)?;
     Ok(edits)
 }
 
