@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::Args;
 use leasehold_deployment::{
-    HostList, PrincipalEdit, RotationStep, advance_authority_rotation, generate_deployment,
-    has_deployment,
+    HostList, PrincipalEdit, RotationStep, advance_authority_rotation, finish_rotation_step,
+    generate_deployment, has_deployment,
 };
 
 #[derive(Args)]
@@ -44,6 +44,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     if arguments.rotate_authority {
         let step = advance_authority_rotation(&hosts, directory)?;
         deployment.unlisted_nodes = generate_deployment(&hosts, directory)?.unlisted_nodes;
+        finish_rotation_step(directory)?;
         let effect = match step {
             RotationStep::TrustNext => "the new authority is trusted",
             RotationStep::SignWithNext => "the new authority has signed all certificates",

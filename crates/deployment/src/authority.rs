@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use leasehold_config::{PUBLIC_FILE_MODE, write_durable_file};
 
 use crate::certificates::CERTIFICATE_FILE;
 use crate::{CertificateAuthority, HostList};
@@ -12,6 +13,8 @@ const CURRENT: &str = "authority/current";
 const NEXT: &str = "authority/next";
 const PREVIOUS: &str = "authority/previous";
 const REMOVED: &str = "authority/removed";
+/// Has the number of a step from its start until the deployment's files are generated for it.
+const UNFINISHED_STEP: &str = "authority/unfinished-step";
 
 /// Nodes and clients of consecutive steps accept each other, so a rotation needs no downtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,25 +24,47 @@ pub enum RotationStep {
     DistrustPrevious = 3,
 }
 
-/// Takes the next step of a rotation. The deployment must then be generated and installed.
+/// Takes the next step of a rotation, or returns the last one if that is unfinished. The caller
+/// must then generate the deployment, and call `finish_rotation_step`.
 pub fn advance_authority_rotation(hosts: &HostList, directory: &Path) -> Result<RotationStep> {
-    let [current, next, previous] = [CURRENT, NEXT, PREVIOUS].map(|name| directory.join(name));
-    if next.try_exists()? {
-        fs::rename(&current, previous)?;
-        fs::rename(next, current)?;
-        Ok(RotationStep::SignWithNext)
+    use RotationStep::{DistrustPrevious, SignWithNext, TrustNext};
+    let [current, next, previous, marker] =
+        [CURRENT, NEXT, PREVIOUS, UNFINISHED_STEP].map(|name| directory.join(name));
+    let (last_step, step) = if next.try_exists()? {
+        (TrustNext, SignWithNext)
     } else if previous.try_exists()? {
-        // Under another name first, so that an interruption leaves no authority without a key.
-        fs::rename(previous, directory.join(REMOVED))?;
-        fs::remove_dir_all(directory.join(REMOVED))?;
-        Ok(RotationStep::DistrustPrevious)
+        (SignWithNext, DistrustPrevious)
     } else {
-        // Under another name first, so that an interruption leaves no authority without a key.
-        let partial = next.with_extension("partial");
-        CertificateAuthority::create(&partial, &hosts.list_hosts())?;
-        fs::rename(partial, next)?;
-        Ok(RotationStep::TrustNext)
+        (DistrustPrevious, TrustNext)
+    };
+    let encode_step = |step: RotationStep| format!("{}\n", step as u8).into_bytes();
+    if marker.try_exists()? && fs::read(&marker)? == encode_step(last_step) {
+        return Ok(last_step);
     }
+    write_durable_file(&marker, &encode_step(step), PUBLIC_FILE_MODE)?;
+    match step {
+        TrustNext => {
+            // Under another name first, so that an interruption leaves no authority without a key.
+            let partial = next.with_extension("partial");
+            CertificateAuthority::create(&partial, &hosts.list_hosts())?;
+            fs::rename(partial, next)?;
+        }
+        SignWithNext => {
+            fs::rename(&current, previous)?;
+            fs::rename(next, current)?;
+        }
+        DistrustPrevious => {
+            // Under another name first, for the same reason.
+            fs::rename(previous, directory.join(REMOVED))?;
+            fs::remove_dir_all(directory.join(REMOVED))?;
+        }
+    }
+    Ok(step)
+}
+
+/// Lets the next call of `advance_authority_rotation` take another step.
+pub fn finish_rotation_step(directory: &Path) -> Result<()> {
+    Ok(fs::remove_file(directory.join(UNFINISHED_STEP))?)
 }
 
 pub fn create_first_authority(hosts: &HostList, directory: &Path) -> Result<()> {

@@ -19,7 +19,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-pub use authority::{RotationStep, advance_authority_rotation};
+pub use authority::{RotationStep, advance_authority_rotation, finish_rotation_step};
 pub use certificates::CertificateAuthority;
 use generator::Generator;
 pub use host_list::{HostList, format_ledger_name};
