@@ -23,6 +23,7 @@ use crate::init::{DeploymentArguments, print_principal_commands};
 
 /// Limits silence only, because a chunk can take any time on a slow link.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const WRITE_FAILURE: &str = "cannot write the backup on this machine";
 
 #[derive(Args)]
 pub struct BackupArguments {
@@ -86,9 +87,10 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     }
 }
 
-/// Every node would refuse the same profile.
+/// Every node would refuse the same profile, or fill the same disk.
 fn is_node_failure(error: &anyhow::Error) -> bool {
-    !matches!(error.downcast_ref(), Some(leasehold_protocol::Error::Unauthorized(_)))
+    error.downcast_ref() != Some(&WRITE_FAILURE)
+        && !matches!(error.downcast_ref(), Some(leasehold_protocol::Error::Unauthorized(_)))
 }
 
 /// Saves the state in the data directory of a stopped ledger node.
@@ -118,7 +120,9 @@ async fn download_state(
     let mut response = source.start_operation(profile, NodeOperation::Backup).await?;
     loop {
         match response {
-            LedgerResponse::BackupChunk { bytes, .. } => output.write_all(&bytes)?,
+            LedgerResponse::BackupChunk { bytes, .. } => {
+                output.write_all(&bytes).context(WRITE_FAILURE)?
+            }
             LedgerResponse::Operated { state_hash, .. } => return Ok(state_hash),
             response => bail!("expected a part of a backup, received {response:?}"),
         }

@@ -47,10 +47,10 @@ pub async fn run_key_command(command: KeyCommand) -> Result<()> {
         }
         KeyCommand::Show { file } => print_line!("{}", load_public_key(&file)?),
         KeyCommand::Rotate(RotationArguments { file, profile }) => {
-            rotate_key(&profile, &file).await?;
+            rotate_key(&profile, &resolve_link(file)?).await?;
         }
         KeyCommand::Retire(RotationArguments { file, profile }) => {
-            retire_key(&profile, &file).await?;
+            retire_key(&profile, &resolve_link(file)?).await?;
         }
     }
     Ok(())
@@ -132,6 +132,14 @@ async fn find_principal(client: &Client, path: &Path) -> Result<Principal> {
 
 fn select_key(principal: &Principal, key: PublicKey) -> Principal {
     Principal { name: principal.name.clone(), keys: vec![key], permissions: Vec::new() }
+}
+
+/// A rename onto a symbolic link would leave the old key in its target.
+fn resolve_link(path: PathBuf) -> Result<PathBuf> {
+    if !path.is_symlink() {
+        return Ok(path);
+    }
+    path.canonicalize().with_context(|| format!("cannot follow the link {}", path.display()))
 }
 
 /// Two key files never share the result.

@@ -1,6 +1,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -65,6 +66,38 @@ fn rotates_the_administrators_key_and_changes_permissions() -> Result<()> {
     assert_failure(path, "principal withdraw shop write:typo", "does not exist");
     assert_failure(path, "principal withdraw admin administer", "no administrator");
     assert_failure(path, "key generate keys/admin.key", "exists already");
+    Ok(())
+}
+
+#[test]
+fn rotates_the_target_of_a_linked_key_file() -> Result<()> {
+    let directory = TempDir::new()?;
+    let (_cluster, path) = (start_cluster(&directory)?, directory.path());
+    let (link, target) = (path.join("keys/admin.key"), path.join("target.key"));
+    fs::rename(&link, &target)?;
+    std::os::unix::fs::symlink("../target.key", &link)?;
+    let old_key = fs::read(&target)?;
+
+    run_leasehold(path, "key rotate keys/admin.key").unwrap();
+    run_leasehold(path, "key retire keys/admin.key").unwrap();
+    assert!(link.is_symlink());
+    assert_ne!(fs::read(&target)?, old_key);
+    let new_key = run_leasehold(path, "key show target.key").unwrap();
+    assert!(run_leasehold(path, "principal list").unwrap().contains(&new_key));
+    Ok(())
+}
+
+#[test]
+fn blames_no_node_for_a_backup_that_cannot_be_written() -> Result<()> {
+    let directory = TempDir::new()?;
+    let _cluster = start_cluster(&directory)?;
+    let script = "trap '' XFSZ; ulimit -f 0; exec \"$0\" backup saved --profile admin.toml";
+    let output =
+        Command::new("sh").args(["-c", script, BINARY]).current_dir(directory.path()).output()?;
+    let message = String::from_utf8(output.stderr)?;
+    assert!(message.contains("cannot write the backup on this machine"), "{message}");
+    assert_eq!(String::from_utf8(output.stdout)?, "");
+    assert!(!output.status.success());
     Ok(())
 }
 
