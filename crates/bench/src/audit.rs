@@ -411,6 +411,9 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
             (0, count_distinct(numbers.iter()))
         }
+        Body::RevokeRange { first, last, kept, .. } => {
+            (0, count_distinct(kept.iter().chain([first, last])))
+        }
         Body::ReportUnreachable(_) | Body::RevokeUnreachable(_) => (0, 1),
         Body::Commit(commit) => {
             let credit_count =
@@ -426,7 +429,7 @@ fn count_named_items(body: &Body) -> (u64, u64) {
 
 #[cfg(test)]
 mod tests {
-    use leasehold_protocol::{AddKeys, DelegationNumber, KeyList};
+    use leasehold_protocol::{AddKeys, DelegationNumber, Height, KeyList, PrincipalId};
 
     use super::*;
 
@@ -446,5 +449,13 @@ mod tests {
             request_id: String::new(),
         });
         assert_eq!(count_named_items(&addition), (5, 1));
+    }
+
+    #[test]
+    fn counts_the_bounds_and_the_kept_delegations_of_a_range() {
+        let [first, kept, last] = [1, 5, 900].map(DelegationNumber);
+        let (lease, owner, height) = (LeaseId(1), PrincipalId(1), Height(1));
+        let revoke = Body::RevokeRange { lease, owner, height, first, last, kept: vec![kept] };
+        assert_eq!(count_named_items(&revoke), (0, 3));
     }
 }

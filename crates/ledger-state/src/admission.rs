@@ -105,6 +105,7 @@ impl State {
             | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. })
             | Body::Revoke(numbers)
             | Body::Close(numbers) => check_batch(numbers.iter().copied()),
+            Body::RevokeRange { first, last, kept, .. } => check_range(*first, *last, kept),
             Body::Resume { delegations, placement, program_change } => {
                 self.check_fuel(program_change.fuel_limit)?;
                 self.check_placement(placement)?;
@@ -189,6 +190,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::Commit(_)
         | Body::PublishModel { .. }
         | Body::RevokeUnreachable(_)
+        | Body::RevokeRange { .. }
         | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),
         Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
             (permissions.contains(&Permission::Administer), "administer")
@@ -273,6 +275,23 @@ fn check_batch(numbers: impl ExactSizeIterator<Item = DelegationNumber>) -> Resu
         Some(pair) => Err(Error::Invalid(format!("delegation {} is listed twice", pair[0]))),
         None => Ok(()),
     }
+}
+
+fn check_range(
+    first: DelegationNumber,
+    last: DelegationNumber,
+    kept: &[DelegationNumber],
+) -> Result<(), Error> {
+    check_limit("the number of kept delegations", kept.len(), MAX_BATCH_DELEGATIONS)?;
+    if [&first]
+        .into_iter()
+        .chain(kept)
+        .chain([&last])
+        .is_sorted_by(|previous, next| previous < next)
+    {
+        return Ok(());
+    }
+    Err(Error::Invalid("first, the numbers in kept, and last must ascend strictly".to_owned()))
 }
 
 fn check_positive(subject: &str, value: u64) -> Result<(), Error> {

@@ -4,7 +4,7 @@
 //!    state, and only reaches the lease's feed. A player has no key, and sends
 //!    [`crate::Query::UnreachableDelegation`] with its token, which the leader passes on outside any block.
 //! 2. The executor alone knows whether other writers still reach it. Once none has for
-//!    [`WRITER_SILENCE_TIMEOUT`], it submits an [`UnreachableRevoke`].
+//!    [`WRITER_SILENCE_TIMEOUT`], it submits an [`UnreachableRevoke`] or a [`crate::Body::RevokeRange`].
 //! 3. As after any revoke, it sends the final checkpoints, and the ledger reverts what is not back
 //!    after one lease TTL.
 
@@ -36,7 +36,8 @@ pub enum UnreachableReport {
 pub struct UnreachableRevoke {
     pub lease: LeaseId,
     pub owner: PrincipalId,
-    /// The last block that the executor has processed. Later delegations are not revoked.
+    /// The last block that the executor has processed. Later delegations are not revoked, and
+    /// `None` also omits those that were promoted later.
     pub height: Height,
     /// `None` names all, for one write.
     pub numbers: Option<Vec<DelegationNumber>>,

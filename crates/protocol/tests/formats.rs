@@ -85,6 +85,8 @@ fn transaction_format_is_pinned() {
         .add_sample("ID", signed.id.0)
         .add_sample("delta", encode_delta())
         .add_type::<Transaction>("transaction")
+        // An earlier release refuses this one's connections and blocks by their own versions.
+        .allow_appended_variants()
         .assert_pinned();
 }
 

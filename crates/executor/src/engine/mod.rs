@@ -23,6 +23,7 @@ mod ledger;
 mod life_cycle;
 mod programs;
 mod requests;
+mod revoke_ranges;
 mod revokes;
 mod standby;
 mod state;

@@ -17,11 +17,11 @@ use leasehold_protocol::{
     WRITER_SILENCE_TIMEOUT,
 };
 
+use super::Engine;
 use super::checkpoints::upload::MAX_STALL_BLOCKS;
-use super::ledger::voters::Voters;
+use super::revoke_ranges::{NumberRange, get_max_list_length, split_into_ranges};
 use super::state::delegations::DelegationIndex;
 use super::unreachable::REVOKE_RETRY_BLOCKS;
-use super::{Engine, EngineConfig};
 
 /// Covers any round trip at which a lease can be renewed.
 const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
@@ -34,8 +34,18 @@ const BASE_STALL_BLOCKS: u64 = 36;
 
 impl Engine {
     pub(super) fn revoke_unreachable(&mut self, now: Time) {
+        let mut delayed_owners =
+            self.unreachable.list_mass_silences(&self.delegations, &self.channels, now);
+        // One write revokes all delegations of any other owner.
+        delayed_owners.retain(|&owner| self.is_owner_served(owner, now));
         let Self { unreachable, delegations, channels, feed, .. } = self;
-        let indexes = unreachable.check_writers(feed.get_height(), delegations, channels, now);
+        let indexes = unreachable.check_writers(
+            feed.get_height(),
+            &delayed_owners,
+            delegations,
+            channels,
+            now,
+        );
         if self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now) {
             // A copy to a new standby would take as much of a shared link as the checkpoints.
             let copy_at = &mut self.standby.groups.copy_at;
@@ -92,7 +102,7 @@ impl Engine {
                     self.request_handover(index, now);
                     indexes.push(index);
                 }
-                Some(_) => {}
+                _ => {}
             }
         }
         if !indexes.is_empty() || !unserved.is_empty() {
@@ -113,10 +123,10 @@ impl Engine {
             self.delegations.get_budget().max_delegations_per_write.min(ITEMS_PER_WRITE);
         for numbers in numbers.chunks(max_length as usize) {
             // The feed names the owners only as a set. A revoke for another one uses no budget.
-            for &owner in self.delegations.write_prefixes.keys() {
+            for owner in Vec::from_iter(self.delegations.write_prefixes.keys().copied()) {
                 let revoke =
                     UnreachableRevoke { lease, owner, height, numbers: Some(numbers.into()) };
-                send_revoke(&self.config, &mut self.voters, revoke);
+                self.send_revoke(Body::RevokeUnreachable(revoke), height);
             }
         }
     }
@@ -137,7 +147,7 @@ impl Engine {
         may_widen: bool,
         now: Time,
     ) {
-        let Self { delegations, channels, voters, config, .. } = self;
+        let Self { delegations, voters, .. } = self;
         let (Some(lease), height) = (self.lease.get_id(), self.feed.get_height()) else { return };
         let mut owners: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
         for index in indexes.into_iter().filter(|&it| !delegations.schedule.is_revoked(it)) {
@@ -147,36 +157,67 @@ impl Engine {
             owners.entry(delegation.owner).or_default().push(delegation.assignment.number);
         }
         let budget = delegations.get_budget();
-        let max_length = (budget.get_max_transaction_writes() * budget.max_delegations_per_write)
-            .min(ITEMS_PER_WRITE) as usize;
-        let is_served = |owner| {
-            delegations.list_indexes().into_iter().map(|index| &delegations[index]).any(|other| {
-                other.owner == owner
-                    && now - channels.get_writer_contact_time(other) < WRITER_SILENCE_TIMEOUT / 2
-            })
-        };
+        let max_length = get_max_list_length(&budget);
         for (owner, numbers) in owners {
-            let is_slow = numbers.len() > max_length && budget.has_slow_lists();
-            let lists: Vec<_> = match may_widen && is_slow && !is_served(owner) {
-                true => vec![None],
-                false => numbers.chunks(max_length).map(|list| Some(list.into())).collect(),
+            let create_list = |numbers| {
+                Body::RevokeUnreachable(UnreachableRevoke { lease, owner, height, numbers })
             };
-            for numbers in lists {
-                tracing::warn!(%owner, ?numbers, "{cause}; revoking them");
-                send_revoke(config, voters, UnreachableRevoke { lease, owner, height, numbers });
+            let is_slow = numbers.len() > max_length && budget.has_slow_lists();
+            if may_widen && is_slow && !self.is_owner_served(owner, now) {
+                tracing::warn!(%owner, ?numbers, "{cause}; revoking all of their owner");
+                self.send_revoke(create_list(None), height);
+                continue;
+            }
+            tracing::warn!(%owner, ?numbers, "{cause}; revoking them");
+            let (ranges, singles) = match budget.has_slow_lists() {
+                true => split_into_ranges(&self.build_selection(owner, numbers), &budget),
+                false => (Vec::new(), numbers),
+            };
+            for NumberRange { first, last, kept } in ranges {
+                let revoke = Body::RevokeRange { lease, owner, height, first, last, kept };
+                self.send_revoke(revoke, height);
+            }
+            for list in singles.chunks(max_length) {
+                self.send_revoke(create_list(Some(list.into())), height);
             }
         }
     }
-}
 
-fn send_revoke(config: &EngineConfig, voters: &mut Voters, revoke: UnreachableRevoke) {
-    let transaction = Transaction {
-        chain_id: config.chain_id,
-        signer: config.key.get_public_key(),
-        valid_until_height: revoke.height + REVOKE_VALIDITY_BLOCKS,
-        nonce: 0,
-        body: Body::RevokeUnreachable(revoke),
-    };
-    let encoding = transaction.sign(&config.key).encoding;
-    voters.send_urgent(|id| LedgerRequest::Relay { id, transaction: encoding.clone() });
+    fn is_owner_served(&self, owner: PrincipalId, now: Time) -> bool {
+        let Self { delegations, channels, .. } = self;
+        delegations.list_indexes().into_iter().map(|index| &delegations[index]).any(|other| {
+            other.owner == owner
+                && now - channels.get_writer_contact_time(other) < WRITER_SILENCE_TIMEOUT / 2
+        })
+    }
+
+    /// Maps `numbers` to true, and the other unrevoked delegations of `owner` to false.
+    fn build_selection(
+        &self,
+        owner: PrincipalId,
+        numbers: Vec<DelegationNumber>,
+    ) -> BTreeMap<DelegationNumber, bool> {
+        let Self { delegations, voters, .. } = self;
+        let served = (delegations.list_indexes().into_iter())
+            .filter(|&it| delegations[it].owner == owner && !delegations.schedule.is_revoked(it))
+            .map(|index| delegations[index].assignment.number);
+        // The owner of a grant is unknown until it has been read.
+        let loading = voters.loader.iterate_grants().map(|notice| notice.number);
+        let mut selection = BTreeMap::from_iter(served.chain(loading).map(|it| (it, false)));
+        selection.extend(numbers.into_iter().map(|number| (number, true)));
+        selection
+    }
+
+    /// `height` is the one that `body` names.
+    fn send_revoke(&mut self, body: Body, height: Height) {
+        let transaction = Transaction {
+            chain_id: self.config.chain_id,
+            signer: self.config.key.get_public_key(),
+            valid_until_height: height + REVOKE_VALIDITY_BLOCKS,
+            nonce: 0,
+            body,
+        };
+        let encoding = transaction.sign(&self.config.key).encoding;
+        self.voters.send_urgent(|id| LedgerRequest::Relay { id, transaction: encoding.clone() });
+    }
 }

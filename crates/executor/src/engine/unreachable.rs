@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::{
-    DelegationNumber, Height, Time, UNREACHABLE_REPORT_LIFETIME, WRITER_SILENCE_TIMEOUT,
+    DelegationNumber, Height, PrincipalId, Time, UNREACHABLE_REPORT_LIFETIME,
+    WRITER_SILENCE_TIMEOUT,
 };
 
 use super::clients::channels::Channels;
+use super::revoke_ranges::get_max_list_length;
 use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Delegations};
 use super::state::schedule::Urgency;
@@ -22,6 +24,8 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Just above an idle writer's ping interval. The upload of a delegation that may be revoked starts
 /// this early, because the revoke's deadline is fixed.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1700);
+/// The last pings before one outage are less than this far apart.
+const MAX_MASS_REVOKE_DELAY: Duration = Duration::from_secs(2);
 
 struct Report {
     expires_at: Time,
@@ -55,11 +59,36 @@ impl UnreachableReports {
         self.check_time + CHECK_PERIOD
     }
 
+    /// Returns the owners for which more delegations are about to be revoked than a slow list can
+    /// name. Their revokes wait for those, because ranges would have to name them as exceptions.
+    pub fn list_mass_silences(
+        &self,
+        delegations: &Delegations,
+        channels: &Channels,
+        now: Time,
+    ) -> Vec<PrincipalId> {
+        let budget = delegations.get_budget();
+        if !budget.has_slow_lists() {
+            return Vec::new();
+        }
+        let imminent = WRITER_SILENCE_TIMEOUT - MAX_MASS_REVOKE_DELAY..WRITER_SILENCE_TIMEOUT;
+        let mut counts: BTreeMap<PrincipalId, usize> = BTreeMap::new();
+        for index in self.reports.keys().filter_map(|&number| delegations.find_index(number)) {
+            let delegation = &delegations[index];
+            if imminent.contains(&(now - channels.get_writer_contact_time(delegation))) {
+                *counts.entry(delegation.owner).or_default() += 1;
+            }
+        }
+        counts.retain(|_, count| *count > get_max_list_length(&budget));
+        counts.into_keys().collect()
+    }
+
     /// `height` is that of the feed. Returns the delegations to revoke. They include some that are
     /// already ending, because only a revoke sets a deadline for the final checkpoint.
     pub fn check_writers(
         &mut self,
         height: Height,
+        delayed_owners: &[PrincipalId],
         delegations: &mut Delegations,
         channels: &Channels,
         now: Time,
@@ -78,7 +107,11 @@ impl UnreachableReports {
                 && let delegation = &delegations[index]
                 && let contact_time = channels.get_writer_contact_time(delegation)
                 && height >= report.retry_height
-                && now - contact_time.max(delegation.start_time) >= WRITER_SILENCE_TIMEOUT
+                && let silence = now - contact_time.max(delegation.start_time)
+                && silence >= WRITER_SILENCE_TIMEOUT
+                && (silence >= WRITER_SILENCE_TIMEOUT + MAX_MASS_REVOKE_DELAY
+                    || !delayed_owners.contains(&delegation.owner)
+                    || prefers_move(delegation, contact_time))
             {
                 report.retry_height = height + REVOKE_RETRY_BLOCKS;
                 if prefers_move(delegation, contact_time)

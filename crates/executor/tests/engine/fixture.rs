@@ -1,5 +1,6 @@
 //! Five scripted voters that share one state, and an engine that is connected to them.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -69,6 +70,8 @@ pub struct Fixture {
     pub commit_refusal: Option<Error>,
     /// Transactions that are sent with `Relay` are lost.
     pub drops_relays: bool,
+    /// The cost in writes of each automatic revoke that has arrived.
+    pub revoke_costs: BTreeMap<TransactionId, u32>,
     /// No program finishes compiling.
     pub holds_compilations: bool,
     /// The host lacks the memory for any program.
@@ -149,6 +152,7 @@ impl Fixture {
             alter_commit: None,
             commit_refusal: None,
             drops_relays: false,
+            revoke_costs: BTreeMap::new(),
             holds_compilations: false,
             fails_compilations: false,
             is_paused: false,
@@ -330,6 +334,13 @@ impl Fixture {
         let height = self.get_height(node);
         self.echo_count +=
             usize::from(matches!(request, LedgerRequest::Query { query: Query::Echo(_), .. }));
+        if let LedgerRequest::Relay { transaction, .. } = &request
+            && let signed = SignedTransaction::decode(transaction.clone()).unwrap()
+            && signed.transaction.body.get_kind() == TransactionKind::Revoke
+        {
+            let cost = self.state.get_parameters().budget.count_writes(signed.get_footprint());
+            self.revoke_costs.insert(signed.id, cost);
+        }
         if let LedgerRequest::Query { query: query @ Query::ModulePart { .. }, .. } = &request {
             self.module_reads.push(query.clone());
             if self.holds_modules {
@@ -371,7 +382,7 @@ impl Fixture {
                 self.feed = Some((node, id, lease, after_height));
                 self.transfers = Transfers::default();
                 // As on a voter, these precede the answer that may block the connection.
-                if self.link.max_response_bytes.is_some() {
+                if self.link.max_response_bytes.or(self.link.max_bulk_response_count).is_some() {
                     self.send_feed_blocks();
                 }
                 return;

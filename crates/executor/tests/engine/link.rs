@@ -23,6 +23,10 @@ pub struct Link {
     pub max_response_bytes: Option<usize>,
     /// With `carries_small_packets`, `max_response_bytes` does not apply to these voters.
     pub segment_limits: BTreeMap<NodeIndex, bool>,
+    /// As under congestion, a connection stalls after this many responses above 1,000 bytes, and at
+    /// one above 1,500.
+    pub max_bulk_response_count: Option<usize>,
+    bulk_response_counts: BTreeMap<NodeIndex, usize>,
     blocked_responders: BTreeSet<NodeIndex>,
     blocked_voters: BTreeSet<NodeIndex>,
     idle_time: Time,
@@ -58,11 +62,19 @@ impl Link {
         {
             self.blocked_responders.insert(node);
         }
+        if let Some(max_count) = self.max_bulk_response_count.filter(|_| byte_count > 1000) {
+            let count = self.bulk_response_counts.entry(node).or_default();
+            *count += 1;
+            if *count > max_count || byte_count > 1500 {
+                self.blocked_responders.insert(node);
+            }
+        }
         !self.blocked_responders.contains(&node)
     }
 
     pub fn reset_connection(&mut self, node: NodeIndex, now: Time) {
         self.blocked_responders.remove(&node);
+        self.bulk_response_counts.remove(&node);
         self.segment_limits.remove(&node);
         self.blocked_voters.remove(&node);
         let request_count = self.requests.len();

@@ -6,7 +6,7 @@ use leasehold_protocol::wire::Open;
 use leasehold_protocol::*;
 
 use crate::checkpoints::{create_value, get_end_reason};
-use crate::client::create_open;
+use crate::client::{create_open, encode_put};
 use crate::cluster::Cluster;
 use crate::fixture::*;
 use crate::standby::PRIMARY;
@@ -182,4 +182,54 @@ fn returns_silent_delegations_whose_checkpoints_are_queued_in_commits_with_other
     for game in silent {
         assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
     }
+}
+
+/// The last pings of the 200 silent matches are spread over 1.6 s, and their numbers interleave.
+#[test]
+fn revokes_many_silent_delegations_for_few_writes_and_keeps_the_served_one() {
+    let budget = Budget { writes_per_s: 100, max_delegations_per_write: 1, ..Budget::default() };
+    let mut fixture = Fixture::with_budget(budget);
+    let mut silent = start_matches(&mut fixture, 199);
+    let served = Match::start(&mut fixture, "served");
+    silent.push(Match::start(&mut fixture, "last"));
+    for phase in 0..5 {
+        silent.iter().skip(phase).step_by(5).for_each(|game| game.send_ping(&mut fixture));
+        fixture.run_blocks(1);
+    }
+    let report = UnreachableReport::Lease(served.assignment.lease);
+    fixture.submit(Body::ReportUnreachable(report)).unwrap();
+    for _ in 0..12 {
+        served.send_ping(&mut fixture);
+        fixture.run_blocks(1);
+    }
+    assert!(silent.iter().all(|game| fixture.get_info(game.assignment).revoke_height.is_some()));
+    assert_eq!(fixture.get_info(served.assignment).revoke_height, None);
+    assert_eq!(fixture.revoke_costs.values().sum::<u32>(), 3);
+}
+
+#[test]
+fn range_revoke_keeps_a_delegation_whose_grant_is_still_loading() {
+    let budget = Budget { max_delegations_per_write: 1, ..Budget::default() };
+    let mut fixture = Fixture::with_budget(budget);
+    let mut silent = Vec::from_iter((0..5).map(|it| fixture.delegate(&format!("m{it}"), 1)));
+    fixture.run_blocks(10);
+    // The smaller grant of one block is read first.
+    let operations = encode_put(0, &create_value(0, 60_000)).into();
+    let requests =
+        vec![Delegate { operations, ..create_delegate("large", 1) }, create_delegate("small", 1)];
+    fixture.max_grant_read_count = fixture.grant_read_count + 1;
+    fixture.submit(Body::DelegateBatch(requests)).unwrap();
+    let get_assignment =
+        |offset| Assignment { number: DelegationNumber(silent[4].number.0 + offset), ..silent[4] };
+    let (loading, small) = (get_assignment(1), get_assignment(2));
+    silent.push(small);
+    assert_eq!(fixture.engine.count_delegations(), silent.len());
+    // Without blocks, the load does not count as stalled.
+    fixture.advance_time(WRITER_SILENCE_TIMEOUT);
+    let numbers = silent.iter().map(|assignment| assignment.number).collect();
+    fixture.submit(Body::ReportUnreachable(UnreachableReport::Delegations(numbers))).unwrap();
+    fixture.run_blocks(2);
+    assert!(silent.iter().all(|&it| fixture.get_info(it).revoke_height.is_some()));
+    assert_eq!(fixture.get_info(loading).revoke_height, None);
+    assert_eq!(fixture.revoke_costs.values().sum::<u32>(), 3);
 }

@@ -342,6 +342,9 @@ impl PendingBlock {
             Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),
             Body::ReportUnreachable(report) => self.apply_unreachable_report(signer, report),
             Body::RevokeUnreachable(revoke) => self.apply_unreachable_revoke(revoke),
+            Body::RevokeRange { lease, owner, height, first, last, kept } => {
+                self.apply_range_revoke(*lease, *owner, *height, *first..=*last, kept)
+            }
             Body::Resume { delegations, placement, program_change } => {
                 self.apply_resume(signer, delegations, placement, *program_change)
             }

@@ -1,8 +1,10 @@
 //! A client's report of an unreachable executor, and the executor's revoke that may follow it.
 
+use std::ops::RangeInclusive;
+
 use leasehold_protocol::{
-    Assignment, BlockVersion, DelegationNumber, Effect, Error, LeaseEvent, LeaseId, PrincipalId,
-    Token, UnreachableReport, UnreachableRevoke,
+    Assignment, BlockVersion, DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId,
+    PrincipalId, Token, UnreachableReport, UnreachableRevoke,
 };
 
 use super::PendingBlock;
@@ -56,14 +58,43 @@ impl PendingBlock {
             Some(numbers) => self.list_revocable(owner, numbers),
             None => (self.iterate_unrevoked(lease, owner))
                 .take_while(|assignment| assignment.start_height <= height)
+                .filter(|assignment| !self.is_promoted_after(assignment.number, height))
                 .collect(),
         };
         assignments
             .retain(|assignment| assignment.lease == lease && assignment.start_height <= height);
+        self.revoke_assignments(assignments)
+    }
+
+    pub(super) fn apply_range_revoke(
+        &mut self,
+        lease: LeaseId,
+        owner: PrincipalId,
+        height: Height,
+        range: RangeInclusive<DelegationNumber>,
+        kept: &[DelegationNumber],
+    ) -> Result<Effect, Error> {
+        let assignments = (self.state.maps.indexes.iterate_unrevoked(lease, owner))
+            .take_while(|number| number <= range.end())
+            .filter(|number| range.contains(number) && kept.binary_search(number).is_err())
+            .filter(|&number| !self.is_promoted_after(number, height))
+            .map(|number| self.get_row(number).assignment)
+            .filter(|assignment| assignment.start_height <= height)
+            .collect();
+        self.revoke_assignments(assignments)
+    }
+
+    fn revoke_assignments(&mut self, assignments: Vec<Assignment>) -> Result<Effect, Error> {
         for assignment in require_any(assignments)? {
             self.start_revocation(assignment.number);
         }
         Ok(Effect::Batch { failures: Vec::new() })
+    }
+
+    /// A promotion keeps `start_height`, although the new executor has not seen the delegation.
+    fn is_promoted_after(&self, number: DelegationNumber, height: Height) -> bool {
+        self.state.uses_rules_of(BlockVersion::Five)
+            && self.get_row(number).membership.is_some_and(|it| it.promotion_height > height)
     }
 
     fn iterate_unrevoked(

@@ -129,6 +129,7 @@ impl<'a> Exposure<'a> {
             | Body::RevokeLease(_)
             | Body::ReportUnreachable(_)
             | Body::RevokeUnreachable(_)
+            | Body::RevokeRange { .. }
             | Body::Close(_)
             | Body::CloseSlots { .. }
             | Body::Register { .. }

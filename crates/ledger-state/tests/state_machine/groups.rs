@@ -364,3 +364,23 @@ fn addition_may_use_the_capacity_that_a_failover_grants() {
     assert_matches!(add_record(401), Err(Error::Overloaded { .. }));
     add_record(400).unwrap();
 }
+
+#[test]
+fn executors_revoke_omits_an_unnamed_delegation_that_was_promoted_after_its_height() {
+    let create_bodies = |lease, height| {
+        let (owner, first, last) = (OWNER_ID, DelegationNumber(0), DelegationNumber(u64::MAX));
+        [
+            Body::RevokeUnreachable(UnreachableRevoke { lease, owner, height, numbers: None }),
+            Body::RevokeRange { lease, owner, height, first, last, kept: Vec::new() },
+        ]
+    };
+    for form in 0..2 {
+        let mut pair = Pair::new();
+        let stale = create_bodies(pair.standby, pair.ledger.get_height())[form].clone();
+        pair.change_group(pair.standby, GroupAction::Promote).unwrap();
+        let current = create_bodies(pair.standby, pair.ledger.get_height())[form].clone();
+        assert_matches!(pair.ledger.submit(EXECUTOR, stale), Err(Error::NotFound(_)));
+        pair.ledger.submit_batch(EXECUTOR, current).unwrap();
+        assert!(pair.ledger.state.is_revoked(pair.number));
+    }
+}

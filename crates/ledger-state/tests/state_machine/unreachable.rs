@@ -51,3 +51,40 @@ fn repeated_report_of_a_lease_adds_no_event_to_its_block() {
         assert_eq!(ledger.get_events(first.lease), [LeaseEvent::ReportedUnreachable(first.number)]);
     }
 }
+
+fn create_range_revoke(ledger: &Ledger, lease: LeaseId, numbers: &[DelegationNumber]) -> Body {
+    let &[first, ref kept @ .., last] = numbers else { panic!("expected at least 2 numbers") };
+    let (owner, height, kept) = (OWNER_ID, ledger.get_height(), kept.to_vec());
+    Body::RevokeRange { lease, owner, height, first, last, kept }
+}
+
+#[test]
+fn range_revoke_omits_kept_later_and_outside_delegations() {
+    let (mut ledger, below) = Ledger::with_delegation();
+    let [first, kept, inner, last, above] = ["c", "d", "e", "f", "g"].map(|key| {
+        ledger.advance_blocks(1);
+        ledger.delegate_keys(key, &[key]).number
+    });
+    let revoke = create_range_revoke(&ledger, below.lease, &[first, kept, last]);
+    let open = create_range_revoke(&ledger, below.lease, &[above, DelegationNumber(u64::MAX)]);
+    let later = ledger.delegate_keys("later", &["h"]).number;
+    for signer in [OWNER, SECOND_EXECUTOR] {
+        assert_matches!(ledger.submit(signer, revoke.clone()), Err(Error::Unauthorized(_)));
+    }
+    let other_lease = ledger.register_lease("second");
+    let foreign = create_range_revoke(&ledger, other_lease, &[first, last]);
+    assert_matches!(ledger.submit(EXECUTOR, foreign), Err(Error::NotFound(_)));
+    for numbers in [&[last, first][..], &[first, first], &[first, inner, kept, last]] {
+        let unordered = create_range_revoke(&ledger, below.lease, numbers);
+        assert_matches!(ledger.submit(EXECUTOR, unordered), Err(Error::Invalid(_)));
+    }
+
+    ledger.advance_blocks(1);
+    assert_eq!(ledger.create_transaction(EXECUTOR, revoke.clone()).get_footprint().delegations, 3);
+    ledger.submit_batch(EXECUTOR, revoke.clone()).unwrap();
+    assert_eq!(ledger.get_events(below.lease), [first, inner, last].map(LeaseEvent::Revoked));
+    assert_matches!(ledger.submit(EXECUTOR, revoke), Err(Error::NotFound(_)));
+    assert_eq!(ledger.get_effects().get_write_count(), 0);
+    ledger.submit_batch(EXECUTOR, open).unwrap();
+    assert!(ledger.state.is_revoked(above) && !ledger.state.is_revoked(later));
+}

@@ -110,6 +110,18 @@ pub enum Body {
     RemoveProgram(ProgramHash),
     /// Requests that name distinct keys and prefixes, and share writes. Each succeeds or fails alone.
     DelegateBatch(Vec<Delegate>),
+    /// As an [`UnreachableRevoke`] of all delegations from `first` to `last` inclusive, except `kept`.
+    /// It is charged for the numbers that it names.
+    RevokeRange {
+        lease: LeaseId,
+        owner: crate::PrincipalId,
+        /// Delegations that started or were promoted after this block are not revoked.
+        height: Height,
+        first: DelegationNumber,
+        last: DelegationNumber,
+        /// In ascending order, between `first` and `last`.
+        kept: Vec<DelegationNumber>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +216,7 @@ impl Body {
             Self::PublishModel { lease, .. } => Some(*lease),
             Self::Commit(Commit { lease, .. })
             | Self::RevokeUnreachable(UnreachableRevoke { lease, .. })
+            | Self::RevokeRange { lease, .. }
             | Self::Reconfigure { lease, .. } => Some(*lease),
             _ => None,
         }
@@ -224,9 +237,10 @@ impl Body {
             Self::Delegate(_) | Self::DelegateBatch(_) => TransactionKind::Delegate,
             Self::AddKeys(_) => TransactionKind::AddKeys,
             Self::Extend(_) => TransactionKind::Extend,
-            Self::Revoke(_) | Self::RevokeLease(_) | Self::RevokeUnreachable(_) => {
-                TransactionKind::Revoke
-            }
+            Self::Revoke(_)
+            | Self::RevokeLease(_)
+            | Self::RevokeUnreachable(_)
+            | Self::RevokeRange { .. } => TransactionKind::Revoke,
             Self::ReportUnreachable(_) => TransactionKind::ReportUnreachable,
             Self::DeployProgram(_) => TransactionKind::DeployProgram,
             Self::RemoveProgram(_) => TransactionKind::RemoveProgram,
@@ -260,6 +274,7 @@ impl Body {
             }
             Self::Reconfigure { changes, .. } => return (changes.len(), 0),
             Self::Extend(extensions) => extensions.len(),
+            Self::RevokeRange { kept, .. } => kept.len() + 2,
             Self::Revoke(delegations)
             | Self::ReportUnreachable(UnreachableReport::Delegations(delegations))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })

@@ -244,6 +244,13 @@ fn find_decision_height(info: &DelegationInfo, transactions: &[(Body, Effect)]) 
         {
             Some(revoke.height)
         }
+        Body::RevokeRange { lease, owner, height, first, last, kept }
+            if (*owner, *lease) == (info.owner, info.assignment.lease)
+                && (*first..=*last).contains(&info.assignment.number)
+                && !kept.contains(&info.assignment.number) =>
+        {
+            Some(*height)
+        }
         _ => None,
     })
 }
