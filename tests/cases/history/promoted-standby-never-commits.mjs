@@ -1,10 +1,11 @@
 // P1, DEL-9: the path from the ledger to a match's standby drops packets above 1400 bytes. The primary
 // is killed, and the expiry of its lease promotes that standby, which cannot read the committed
-// state of 200 kB. A transaction that it applies must commit or be rolled back within 30 s.
-// --control drops nothing.
+// state of 4 times --value-bytes (50,000). A transaction that it applies must commit or be rolled back
+// within 30 s. --control drops nothing.
 import { randomBytes } from "node:crypto";
 import {
   Cluster,
+  getOption,
   getTime,
   hasFlag,
   reportVerdict,
@@ -17,11 +18,12 @@ const cluster = await Cluster.start({ executorCount: 2 });
 const [primary, standby] = cluster.executors;
 const client = cluster.createClient();
 const keys = Array.from({ length: 4 }, (_, index) => `unit/${index}`);
+const valueBytes = getOption("value-bytes", 50000);
 const handle = await client.delegate("match", {
   keys: ["score", ...keys],
   executor: primary.name,
   standby: true,
-  transaction: keys.reduce((it, key) => it.put(key, randomBytes(50000)), new Transaction()),
+  transaction: keys.reduce((it, key) => it.put(key, randomBytes(valueBytes)), new Transaction()),
 });
 await waitUntil("a standby", 20000, () => handle.standby);
 if (!hasFlag("control")) cluster.dropPackets(cluster.voters, [standby], "ip length > 1400");

@@ -1,6 +1,7 @@
 // P5: the link from the ledger to each of 20 executors has --kbit (64) and a queue of --queue-ms (800).
 // Its match adds 100 kB, which needs about 20 s. No executor may revoke its match. --control has 256 kbit/s.
 // --cut-ms N also cuts each link once during that read, and --loss N drops N% of its packets.
+// --grant loads the 100 kB as a new match instead.
 import { randomBytes } from "node:crypto";
 import {
   Cluster,
@@ -8,14 +9,12 @@ import {
   getTime,
   hasFlag,
   reportVerdict,
-  runShell,
   sleep,
   Transaction,
 } from "../support/bridge-cluster.mjs";
 import { startMatches } from "../support/bridge-matches.mjs";
 
 const kbit = getOption("kbit", hasFlag("control") ? 256 : 64);
-const limitBytes = Math.round((kbit * getOption("queue-ms", 800)) / 8);
 const cluster = await Cluster.start({ executorCount: 20 });
 const client = cluster.createClient();
 const results = await Promise.all(
@@ -27,10 +26,7 @@ const results = await Promise.all(
       intervalMs: 400,
       options: { executor: executor.name, autoRevoke: false },
     });
-    const device = `dev in${executor.index}`;
-    runShell(`tc qdisc add ${device} root handle 1: htb; tc class add ${device} parent 1: classid 1:1 htb rate 1gbit quantum 1500
-      tc qdisc add ${device} parent 1:1 tbf rate ${kbit}kbit burst 3200 limit ${limitBytes}
-      ${cluster.voters.map(({ ip }) => `tc filter add ${device} parent 1: protocol ip u32 match ip src ${ip} flowid 1:1`).join("\n")}`);
+    cluster.limitRateFromVoters(executor, kbit, getOption("queue-ms", 800));
     if (hasFlag("loss")) {
       const condition = `numgen random mod 100 < ${getOption("loss", 0)}`;
       cluster.dropPackets(cluster.voters, [executor], condition);
@@ -43,7 +39,12 @@ const results = await Promise.all(
       new Transaction(),
     );
     const startTime = getTime();
-    const join = match.handle.addKeys(keys, { transaction }).then(
+    const name = hasFlag("grant") ? `large/${index}` : match.key;
+    const options = { keys, transaction, executor: executor.name, autoRevoke: false };
+    const load = hasFlag("grant")
+      ? client.delegate(name, options).then((it) => it.apply(new Transaction().put(keys[0], "x")))
+      : match.handle.addKeys(keys, { transaction });
+    const join = load.then(
       () => "joined",
       (error) => error.code,
     );
@@ -55,7 +56,7 @@ const results = await Promise.all(
     }
     const result = await join;
     const seconds = (getTime() - startTime).toFixed(1);
-    const { end } = await client.getDelegation(match.key);
+    const { end } = await client.getDelegation(name);
     console.log(`${executor.name}: ${result} after ${seconds} s, ${end?.reason ?? "active"}`);
     return end?.reason === "revoked";
   }),

@@ -316,6 +316,15 @@ export class Cluster {
       );
   }
 
+  /** Limits the packets from the voters to `node`, which share one queue. */
+  limitRateFromVoters(node, kbitPerSecond, queueMs) {
+    const device = `dev in${node.index}`;
+    const limitBytes = Math.round((kbitPerSecond * queueMs) / 8);
+    runShell(`tc qdisc add ${device} root handle 1: htb; tc class add ${device} parent 1: classid 1:1 htb rate 1gbit quantum 1500
+      tc qdisc add ${device} parent 1:1 tbf rate ${kbitPerSecond}kbit burst 3200 limit ${limitBytes}
+      ${this.voters.map(({ ip }) => `tc filter add ${device} parent 1: protocol ip u32 match ip src ${ip} flowid 1:1`).join("\n")}`);
+  }
+
   getLinkBytes(node, direction) {
     return JSON.parse(runShell(`ip -j -s link show dev ${direction}${node.index}`))[0].stats64.tx
       .bytes;

@@ -29,6 +29,11 @@ const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
 /// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
+/// A congested link can pass no answer for several seconds, so each load gets as long as the 15 s
+/// until its records are writable allow. The revoke of an unserved delegation takes 15 blocks.
+const GRANT_STALL_BLOCKS: u64 = 18;
+/// The final checkpoint needs no addition, so it usually ends the delegation sooner.
+const ADDITION_STALL_BLOCKS: u64 = 20;
 /// A promoted delegation is served while its base loads, and a revoke would revert its transactions.
 const BASE_STALL_BLOCKS: u64 = 36;
 
@@ -95,8 +100,10 @@ impl Engine {
                 return self.abandon_lease(now);
             }
             match self.delegations.find_index(number) {
-                None => unserved.push(number),
-                Some(index) if !self.voters.loader.is_loading_grant(number) => indexes.push(index),
+                None if block_count >= GRANT_STALL_BLOCKS => unserved.push(number),
+                Some(index) if !self.voters.loader.is_loading_grant(number) => {
+                    indexes.extend((block_count >= ADDITION_STALL_BLOCKS).then_some(index));
+                }
                 Some(index) if block_count >= BASE_STALL_BLOCKS => {
                     // Its standby may be able to commit it before the revoke's deadline.
                     self.request_handover(index, now);

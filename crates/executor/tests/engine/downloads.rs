@@ -8,6 +8,7 @@ use crate::checkpoints::{create_value, get_end_reason};
 use crate::client::*;
 use crate::cluster::Cluster;
 use crate::fixture::*;
+use crate::link::Link;
 use crate::programs::{assemble_counter, call_program, create_match, start_match};
 use crate::standby::{self, PRIMARY, STANDBY};
 use crate::uploads::{MAX_LOCKED_BLOCKS, Match};
@@ -17,14 +18,25 @@ fn delegate_bytes(fixture: &mut Fixture, byte_count: usize) -> Assignment {
     fixture.delegate_with(Delegate { operations, ..create_delegate("large", 1) })
 }
 
+fn add_large_record(fixture: &mut Fixture, game: &Match) {
+    let request = AddKeys {
+        delegation: game.assignment.number,
+        keys: KeyList::new(["added"]).unwrap(),
+        unlocked_keys: KeyList::default(),
+        operations: encode_put(0, &create_value(0, 60_000)).into(),
+        refunds: Default::default(),
+        request_id: String::new(),
+    };
+    fixture.submit(Body::AddKeys(request)).unwrap();
+}
+
 /// Returns a cluster whose standby has been promoted with one uncommitted transaction.
-fn promote_standby(carries_small_packets: bool) -> (Cluster, Assignment) {
+fn promote_standby(base_bytes: usize, set_fault: impl FnOnce(&mut Link)) -> (Cluster, Assignment) {
     let (mut cluster, assignment, mut writer) = standby::start_match(2);
-    cluster.apply_put(PRIMARY, &mut writer, &create_value(0, 60_000));
+    cluster.apply_put(PRIMARY, &mut writer, &create_value(0, base_bytes));
     cluster.run_blocks(2);
     cluster.apply_put(PRIMARY, &mut writer, b"applied");
-    let link = &mut cluster.executors[STANDBY].link;
-    (link.max_response_bytes, link.carries_small_packets) = (Some(1400), carries_small_packets);
+    set_fault(&mut cluster.executors[STANDBY].link);
     cluster.kill_executor(PRIMARY);
     // The standby receives no echo, so only the expiry of the primary's lease promotes it.
     cluster.run_blocks(Parameters::default().lease_ttl_blocks);
@@ -59,10 +71,61 @@ fn loads_a_grant_in_small_packets_and_returns_to_large_ones() {
 
 #[test]
 fn commits_a_promoted_delegation_whose_base_needs_small_packets() {
-    let (mut cluster, assignment) = promote_standby(true);
-    cluster.run_blocks(15);
+    for carries_small_packets in [true, false] {
+        let (mut cluster, assignment) = promote_standby(60_000, |link| {
+            (link.max_response_bytes, link.carries_small_packets) =
+                (Some(1400), carries_small_packets);
+        });
+        cluster.run_blocks(15);
+        let info = cluster.executors[STANDBY].get_info(assignment);
+        assert_eq!((info.revoke_height, info.committed_sequence), (None, Sequence(2)));
+    }
+}
+
+#[test]
+fn commits_a_promoted_delegation_although_each_connection_stalls_after_a_few_answers() {
+    let (mut cluster, assignment) =
+        promote_standby(60_000, |link| link.max_bulk_response_count = Some(2));
+    cluster.run_blocks(120);
     let info = cluster.executors[STANDBY].get_info(assignment);
     assert_eq!((info.revoke_height, info.committed_sequence), (None, Sequence(2)));
+}
+
+#[test]
+fn loads_a_grant_and_an_addition_although_each_connection_stalls_after_a_few_answers() {
+    let mut fixture = Fixture::new();
+    let game = Match::start(&mut fixture, "m");
+    fixture.link.max_bulk_response_count = Some(2);
+    add_large_record(&mut fixture, &game);
+    let large = delegate_bytes(&mut fixture, 60_000);
+    fixture.run_blocks(240);
+    for assignment in [game.assignment, large] {
+        assert_eq!(fixture.get_info(assignment).revoke_height, None);
+    }
+    // The addition is read first.
+    assert_eq!(fixture.engine.count_delegations(), 2);
+}
+
+#[test]
+fn loads_a_grant_and_an_addition_in_small_answers_if_the_segment_limit_has_no_effect() {
+    for round_trip_ms in [0, 40] {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        fixture.link.max_response_bytes = Some(1400);
+        fixture.link.delay = Duration::from_millis(round_trip_ms);
+        add_large_record(&mut fixture, &game);
+        let large = delegate_bytes(&mut fixture, 60_000);
+        for _ in 0..MAX_LOCKED_BLOCKS {
+            game.write_bytes(&mut fixture, 8);
+            fixture.run_blocks(1);
+        }
+        assert_eq!(fixture.engine.count_delegations(), 2, "{round_trip_ms} ms");
+        fixture.run_blocks(10);
+        for assignment in [game.assignment, large] {
+            assert_eq!(fixture.get_info(assignment).revoke_height, None, "{round_trip_ms} ms");
+        }
+        assert_eq!(game.count_uncommitted(&fixture), 0, "{round_trip_ms} ms");
+    }
 }
 
 #[test]
@@ -76,7 +139,7 @@ fn loads_a_module_in_small_packets() {
 
 #[test]
 fn ends_a_delegation_whose_grant_does_not_arrive() {
-    for (max_bytes, holds_grants) in [(Some(1400), false), (Some(1000), false), (None, true)] {
+    for (max_bytes, holds_grants) in [(Some(1000), false), (None, true)] {
         let mut fixture = Fixture::new();
         let mut small = Match::start(&mut fixture, "small");
         (fixture.link.max_response_bytes, fixture.holds_grants) = (max_bytes, holds_grants);
@@ -104,7 +167,8 @@ fn gives_up_the_lease_if_the_revoke_of_a_stalled_load_is_lost() {
 
 #[test]
 fn ends_a_promoted_delegation_whose_base_does_not_arrive() {
-    let (mut cluster, assignment) = promote_standby(false);
+    let (mut cluster, assignment) =
+        promote_standby(60_000, |link| link.max_response_bytes = Some(1000));
     cluster.run_blocks(30);
     assert_eq!(cluster.executors[STANDBY].get_info(assignment).revoke_height, None);
     cluster.run_blocks(35);
@@ -116,16 +180,8 @@ fn ends_a_promoted_delegation_whose_base_does_not_arrive() {
 fn returns_a_delegation_whose_addition_does_not_arrive() {
     let mut fixture = Fixture::new();
     let mut game = Match::start(&mut fixture, "m");
-    fixture.link.max_response_bytes = Some(1400);
-    let request = AddKeys {
-        delegation: game.assignment.number,
-        keys: KeyList::new(["added"]).unwrap(),
-        unlocked_keys: KeyList::default(),
-        operations: encode_put(0, &create_value(0, 60_000)).into(),
-        refunds: Default::default(),
-        request_id: String::new(),
-    };
-    fixture.submit(Body::AddKeys(request)).unwrap();
+    fixture.link.max_response_bytes = Some(1000);
+    add_large_record(&mut fixture, &game);
     game.write_bytes(&mut fixture, 8);
     fixture.run_blocks(MAX_LOCKED_BLOCKS);
     assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
@@ -156,4 +212,27 @@ fn revokes_no_load_that_a_long_round_trip_or_a_partition_delays() {
         let result = (info.revoke_height, info.end, fixture.engine.count_delegations());
         assert_eq!(result, (None, None, 1), "{round_trip_ms} ms, {partition_blocks} blocks");
     }
+}
+
+#[test]
+fn stops_its_lost_echoes_after_a_promotion_and_commits() {
+    let (mut cluster, assignment) = promote_standby(8, |link| link.max_response_bytes = Some(1400));
+    cluster.run_blocks(1);
+    let echo_count = cluster.executors[STANDBY].echo_count;
+    cluster.run_blocks(14);
+    assert_eq!(cluster.executors[STANDBY].echo_count, echo_count);
+    let info = cluster.executors[STANDBY].get_info(assignment);
+    assert_eq!((info.revoke_height, info.committed_sequence), (None, Sequence(2)));
+}
+
+#[test]
+fn keeps_a_served_delegation_whose_addition_has_no_answer_for_six_seconds() {
+    let mut fixture = Fixture::new();
+    let game = Match::start(&mut fixture, "m");
+    fixture.link.max_bulk_response_count = Some(0);
+    add_large_record(&mut fixture, &game);
+    fixture.run_blocks(15);
+    fixture.link.max_bulk_response_count = None;
+    fixture.run_blocks(MAX_LOCKED_BLOCKS);
+    assert_eq!(fixture.get_info(game.assignment).revoke_height, None);
 }

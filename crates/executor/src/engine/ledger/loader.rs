@@ -15,7 +15,7 @@ use leasehold_protocol::{
 };
 
 use super::download_monitor::{DownloadMark, DownloadMonitor, STALL_BLOCKS};
-use super::flow_window::FlowWindow;
+use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
 
 /// A credit that is delayed by this much still reaches the executor before its deadline.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
@@ -180,7 +180,7 @@ impl Loader {
         self.loads.values().filter_map(|load| load.notice.as_ref())
     }
 
-    /// Returns the unrevoked delegations whose load has stalled, with the blocks since its progress.
+    /// Returns the unrevoked delegations whose load has stalled, with the blocks since an answer.
     pub fn list_stalled_loads(&self) -> Vec<(DelegationNumber, u64)> {
         if !self.monitor.has_repeated_failures() {
             return Vec::new();
@@ -260,7 +260,7 @@ impl Loader {
     pub fn mark_revoked(&mut self, number: DelegationNumber) {
         let Some(load) = self.loads.get_mut(&number) else { return };
         // The final checkpoint needs no addition, and this one may be blocking the connection.
-        if load.notice.is_none() && self.monitor.count_stalled_blocks(load.start) > 0 {
+        if load.notice.is_none() && self.monitor.has_repeated_failures() {
             return self.cancel_load(number);
         }
         load.is_revoked = true;
@@ -290,10 +290,7 @@ impl Loader {
     /// had timed out, and not for the first time since the last progress.
     pub fn reset(&mut self, now: Time) -> bool {
         let is_timeout = self.window.is_delayed_by(BLOCK_TIME, now);
-        if is_timeout {
-            self.monitor.record_failure();
-        }
-        self.monitor.reset_connection();
+        self.monitor.reset_connection(is_timeout);
         self.window.reset(now);
         let unanswered = self.requests.drain(..).flat_map(|(_, ranges)| ranges);
         self.failed.extend(unanswered.map(|range| (range.number, range.addition)));
@@ -331,7 +328,12 @@ impl Loader {
         }
         // A backlog in this process counts like one on the link.
         let max_bytes = self.window.get_transfer_bytes().filter(|_| self.completed.is_empty())?;
-        let max_bytes = max_bytes.min(MAX_GRANT_READ_BYTES / 2) as u32;
+        let max_bytes = match self.monitor.needs_small_answers() {
+            false => max_bytes.min(MAX_GRANT_READ_BYTES / 2) as u32,
+            // Two answers could share one large packet.
+            true if !self.requests.is_empty() => return None,
+            true => MIN_WINDOW_BYTES as u32 / 2,
+        };
         let (mut ranges, mut byte_count) = (Vec::new(), 0);
         while byte_count < max_bytes
             && let Some(&key) = self.queue.first()

@@ -243,14 +243,12 @@ impl Modules {
     /// Repeats the request, because the route to the ledger has changed.
     pub fn restart_read(&mut self, voters: &mut Voters, now: Time) {
         let timeout = voters.uplink.get_round_trip() + BLOCK_TIME;
-        if self.request.take().is_some_and(|request| now >= request.send_time + timeout) {
-            self.monitor.record_failure();
-            if self.monitor.has_repeated_failures() {
-                voters.start_small_packets(now);
-                voters.continue_transfers(now);
-            }
+        let is_timeout = self.request.take().is_some_and(|it| now >= it.send_time + timeout);
+        self.monitor.reset_connection(is_timeout);
+        if is_timeout && self.monitor.has_repeated_failures() {
+            voters.start_small_packets(now);
+            voters.continue_transfers(now);
         }
-        self.monitor.reset_connection();
         (self.request_at, self.sizer) = (Time::ZERO, RangeSizer::default());
     }
 

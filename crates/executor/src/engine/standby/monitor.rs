@@ -42,6 +42,8 @@ pub(super) struct LedgerPing {
     /// A path that drops large packets passes a ping, but no stream and no checkpoint.
     echoed_id: RequestId,
     echo_at: Time,
+    /// Whether `poll_answer` was called since the last `send_due_ping`.
+    is_awaited: bool,
 }
 
 impl LedgerPing {
@@ -56,11 +58,16 @@ impl LedgerPing {
             (self.send_at, self.echo_at) = (Time::ZERO, Time::ZERO);
             self.required_id
         });
+        self.is_awaited = true;
         self.answered_id.min(self.echoed_id) >= min_id
     }
 
     /// The ping is a linearizable read, because a voter on the same host could answer any other.
     pub fn send_due_ping(&mut self, context: &mut StandbyContext<'_>) {
+        // On a path that drops large packets, each echo blocks the connection of the feed.
+        if !std::mem::take(&mut self.is_awaited) {
+            return;
+        }
         if self.answered_id < self.required_id && context.now >= self.send_at {
             self.send_at = context.now + PING_INTERVAL;
             let query = Query::Leases(Some(vec![context.lease]));
