@@ -6,7 +6,7 @@
 - **Fix.** The mark is synced after each sync of the log, before the acknowledgement. A log that ends before the end of the marked record keeps its valid prefix, and counts as lost until the node has recovered.
 - **Rejected.** Comparing the log with `published-digest`. A voter publishes what three others have synced, so two intact voters could count as lost after a power loss, and one empty disk would then stop the chain.
 - **Cost.** A second sync per write.
-- **Tests.** `log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered`, and the case `consensus/stale-sync-mark-hides-corruption`.
+- **Tests.** `log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered`, `acknowledges_no_write_unless_the_mark_is_synced`, and the case `consensus/stale-sync-mark-hides-corruption`.
 
 ## Slow disks
 

@@ -325,3 +325,55 @@ fn format_status(cluster: &ClusterStatus) -> String {
         format_table(executor_headings, executors),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_no_lagging_voter_as_current_although_it_has_the_leaders_height() {
+        let create_status = |index| Status {
+            name: format!("ledger-{index}"),
+            index,
+            role: if index == 0 { NodeRole::Leader } else { NodeRole::Follower },
+            leader: Some(0),
+            term: 1,
+            height: 10,
+            state_hash: String::new(),
+            agreement: Agreement::Agreed,
+            divergence_count: 0,
+        };
+        let statuses = [0, 1, 2, 3, 4].map(|index| Some(create_status(index)));
+        let list_safety = |lagging_voters: &[NodeIndex]| {
+            [0, 1, 2, 3, 4].map(|index| {
+                are_other_voters_current(index, &statuses, &create_status(0), lagging_voters)
+            })
+        };
+        assert_eq!(list_safety(&[]), [true; 5]);
+        assert_eq!(list_safety(&[3]), [false, false, false, true, false]);
+        assert_eq!(list_safety(&[3, 4]), [false; 5]);
+    }
+
+    #[test]
+    fn counts_no_capacity_of_an_executor_whose_renewal_is_late() {
+        let renewal_height = 10;
+        let leases = ["stopping", "other"].map(|executor| Lease {
+            id: 1,
+            executor: executor.to_owned(),
+            address: String::new(),
+            capacity: 2,
+            delegation_count: 1,
+            capacity_bytes: 2,
+            byte_count: 1,
+            renewal_height,
+            expiry_height: 25,
+            is_draining: false,
+            is_cordoned: false,
+            region: None,
+            utilization: 0.0,
+        });
+        let can_move_at = |height| can_move_delegations(&leases, height, |name| name == "stopping");
+        assert!(can_move_at(renewal_height + LATE_RENEWAL_BLOCKS));
+        assert!(!can_move_at(renewal_height + LATE_RENEWAL_BLOCKS + 1));
+    }
+}

@@ -8,6 +8,7 @@ mod dev;
 mod init;
 mod log_readers;
 mod versions;
+mod voter_rename;
 
 use std::path::Path;
 use std::process::Command;

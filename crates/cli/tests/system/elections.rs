@@ -186,3 +186,16 @@ fn serves_a_client_that_is_cut_off_from_the_leader_through_another_voter() {
         Ok(())
     });
 }
+
+#[test]
+fn leaders_status_lists_a_stopped_voter_as_lagging() {
+    run_system(keep_defaults, async |system| {
+        system.kill_node(NodeId::Ledger(4))?;
+        wait_until("lagging_voters of [4]", async || {
+            let status = system.get_status(system.find_leader(TIMEOUT)?)?;
+            Ok((status.lagging_voters == [4]).then_some(()))
+        })
+        .await?;
+        system.restart_node(NodeId::Ledger(4))
+    });
+}

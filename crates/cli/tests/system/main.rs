@@ -15,6 +15,7 @@ mod executor_faults;
 mod exhausting_programs;
 mod history;
 mod http_api;
+mod joins_beside_finish;
 mod key_encoding;
 mod keys;
 mod models;

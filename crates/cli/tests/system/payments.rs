@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use leasehold_client::{Client, Error, Transaction};
 use leasehold_cluster::NodeId;
 use leasehold_protocol::limits::RESUMABLE_BLOCKS;
@@ -96,6 +97,29 @@ fn join_that_a_finish_overtakes_is_refunded() {
             }
             assert!(code == "stale_delegation" && attempt < 20, "{code}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn delegate_that_expires_during_an_outage_pays_no_fee_afterwards() {
+    run_system(keep_defaults, async |system| {
+        let client = &system.client;
+        client.write(Transaction::new().add("ann", 100)).await?;
+        system.kill_nodes(&Vec::from_iter(system.list_ledgers()))?;
+        let builder = client.delegate("match").keys(["pool"]).fee("ann", "pool", 10);
+        let mut delegate = builder.into_future();
+        assert!((&mut delegate).now_or_never().is_none());
+        // As the timeout of `leasehold_call` does.
+        client.expire_dropped_submission(|| drop(delegate));
+        system.list_ledgers().try_for_each(|node| system.restart_node(node))?;
+        // A request that was still queued or pending would precede this one.
+        wait_until("a later delegation", async || {
+            Ok(Some(client.delegate("later").keys(["other"]).await?))
+        })
+        .await?;
+        system.wait_for_blocks(5).await?;
+        assert_eq!(read_balances(client, ["ann", "pool"]).await?, [100, 0]);
         Ok(())
     });
 }

@@ -61,3 +61,20 @@ impl SyncMark {
         self.file.sync_data().with_path(&self.path)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::Storage;
+
+    #[test]
+    fn acknowledges_no_write_unless_the_mark_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut storage, _) = Storage::open(directory.path(), ChainId([1; 8]), 0).unwrap();
+        // This device accepts every write, and fails every sync.
+        storage.sync_mark.file = File::options().write(true).open("/dev/null").unwrap();
+        storage.sync_log().unwrap();
+        let error = storage.sync_log_and_mark().unwrap_err();
+        assert!(error.to_string().contains(SYNC_MARK_NAME), "{error}");
+    }
+}

@@ -679,3 +679,33 @@ impl Voters {
         self.feed.as_ref().is_some_and(|feed| feed.query_id == Some(id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn feed_timeout_follows_the_median_gap_between_blocks() {
+        for (gaps_ms, expected_ms) in [
+            ([400, 400, 400], 800),
+            ([1400, 1400, 1400], 1800),
+            ([2500, 400, 1100], 1500),
+            ([400, 30_000, 400], 800),
+            ([0, 0, 0], 800),
+            ([9000, 9000, 9000], 6000),
+        ] {
+            let progress_time = Time::ZERO + Duration::from_secs(60);
+            let feed = LeaseFeed {
+                lease: LeaseId(1),
+                height: Height::ZERO,
+                source: None,
+                progress_time,
+                query_id: None,
+                block_time: progress_time,
+                block_gaps: gaps_ms.map(Duration::from_millis),
+            };
+            let timeout = feed.get_deadline() - progress_time;
+            assert_eq!(timeout, Duration::from_millis(expected_ms), "gaps of {gaps_ms:?} ms");
+        }
+    }
+}
