@@ -85,9 +85,37 @@ fn transaction_format_is_pinned() {
         .add_sample("ID", signed.id.0)
         .add_sample("delta", encode_delta())
         .add_type::<Transaction>("transaction")
-        // An earlier release refuses this one's connections and blocks by their own versions.
-        .allow_appended_variants()
         .assert_pinned();
+    Format::new("transaction", BASE_TRANSACTION_VERSION)
+        .add_type::<Transaction>("transaction")
+        .assert_reads_released();
+}
+
+#[test]
+fn only_a_range_revoke_has_transaction_version_4() {
+    let key = SigningKey::from_seed([7; 32]);
+    let range = Body::RevokeRange {
+        lease: LeaseId(1),
+        owner: PrincipalId(2),
+        height: Height(3),
+        first: DelegationNumber(4),
+        last: DelegationNumber(6),
+        kept: vec![DelegationNumber(5)],
+    };
+    for (body, version, other_version) in [(range, 4, 3), (Body::RevokeLease(LeaseId(1)), 3, 4)] {
+        let (signer, valid_until_height) = (key.get_public_key(), Height(9));
+        let transaction =
+            Transaction { chain_id: CHAIN_ID, signer, valid_until_height, nonce: 1, body };
+        let mut encoding = transaction.sign(&key).encoding.to_vec();
+        assert_eq!(encoding[0], version);
+        let is_valid = |encoding: &[u8], block_version| {
+            SignedTransaction::decode_logged(encoding.to_vec().into(), block_version).is_ok()
+        };
+        assert!(is_valid(&encoding, BlockVersion::Five));
+        assert_eq!(is_valid(&encoding, BlockVersion::Four), version == 3);
+        encoding[0] = other_version;
+        assert!(!is_valid(&encoding, BlockVersion::Five));
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Ledger transactions and their receipts.
 //!
-//! The encoding is `TRANSACTION_VERSION`, the postcard encoding of [`Transaction`], and a signature.
+//! The encoding is a version, the postcard encoding of [`Transaction`], and a signature.
 
 mod kind;
 mod version_1;
@@ -20,7 +20,9 @@ use crate::{
     SigningKey, TransactionId, UnreachableReport, UnreachableRevoke, check_limit,
 };
 
-pub const TRANSACTION_VERSION: u8 = 3;
+pub const TRANSACTION_VERSION: u8 = 4;
+/// Version 4 only adds [`Body::RevokeRange`]. Every other body keeps this version, and thus its ID.
+pub const BASE_TRANSACTION_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -314,11 +316,18 @@ impl Transaction {
         self.encode_with(|_| [0; SIGNATURE_BYTES])
     }
 
+    fn get_version(&self) -> u8 {
+        match self.body {
+            Body::RevokeRange { .. } => TRANSACTION_VERSION,
+            _ => BASE_TRANSACTION_VERSION,
+        }
+    }
+
     fn encode_with(
         self,
         sign: impl FnOnce(&[u8; 32]) -> [u8; SIGNATURE_BYTES],
     ) -> SignedTransaction {
-        let mut encoding = encode_value(&(TRANSACTION_VERSION, &self));
+        let mut encoding = encode_value(&(self.get_version(), &self));
         let digest = SignaturePurpose::Transaction.compute_digest(&encoding);
         encoding.extend(sign(&digest));
         SignedTransaction {
@@ -348,8 +357,17 @@ impl SignedTransaction {
         check_limit("the transaction's size in bytes", encoding.len(), MAX_TRANSACTION_BYTES)?;
         let (message, _) = split_signature(&encoding)?;
         let transaction = match (block_version, message) {
-            (BlockVersion::Four | BlockVersion::Five, [TRANSACTION_VERSION, fields @ ..]) => {
-                decode_value(fields)?
+            (BlockVersion::Four | BlockVersion::Five, [BASE_TRANSACTION_VERSION, fields @ ..])
+            | (BlockVersion::Five, [TRANSACTION_VERSION, fields @ ..]) => {
+                let transaction: Transaction = decode_value(fields)?;
+                let (version, expected_version) = (encoding[0], transaction.get_version());
+                if version != expected_version {
+                    return Err(Error::Malformed(format!(
+                        "the transaction has format version {version}, but its body needs \
+                         {expected_version}"
+                    )));
+                }
+                transaction
             }
             (BlockVersion::Three, [version_2::VERSION, fields @ ..]) => {
                 version_2::decode_transaction::<version_2::Body>(fields)?
@@ -359,8 +377,8 @@ impl SignedTransaction {
             }
             _ => {
                 return Err(Error::Malformed(format!(
-                    "the transaction has format version {}, not {TRANSACTION_VERSION}: sign it \
-                     with an SDK of the ledger's release",
+                    "the transaction has format version {}, not {BASE_TRANSACTION_VERSION} or \
+                     {TRANSACTION_VERSION}: sign it with an SDK of the ledger's release",
                     encoding[0]
                 )));
             }
