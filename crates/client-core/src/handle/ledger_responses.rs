@@ -14,7 +14,6 @@ use leasehold_protocol::{
 use super::channel::Channel;
 use super::lifecycle::{get_changed_keys, get_continuation, list_conflict_keys};
 use super::outcomes::{Recovery, ReplayBase};
-use super::requests::Request;
 use super::{Admission, Credential, Handle, Phase, Startup};
 use crate::batches::Response;
 use crate::core::Context;
@@ -87,6 +86,13 @@ impl Handle {
                 let holds = &mut self.outcomes.pipeline.holds;
                 holds.confirm_conflicts(confirmation.last_transaction, height, self.closed_slots);
             }
+        }
+        // After the end, a revoke can only cancel a reservation. The handle sends no resume until a
+        // poll shows that reservation as ended, and with it the final `revoke_height`.
+        if self.calls.is_revoke_uncertain
+            && let Some(DelegationInfo { end: Some(_), revoke_height, .. }) = &info
+        {
+            self.calls.has_revoked = revoke_height.is_some();
         }
         match (&self.phase, info) {
             (Phase::Locating { is_exact: false }, None) => {
@@ -166,9 +172,6 @@ impl Handle {
             outcomes.pipeline.rewind();
         }
         let Some(end) = &info.end else { return };
-        if self.calls.is_revoke_uncertain && self.requests.revoke != Request::Pending {
-            self.calls.has_revoked = self.requests.is_revoked;
-        }
         let replay_deadline =
             self.can_replay().then(|| environment.now + self.options.replay_timeout);
         let is_current = self.has_all_updates && self.outcomes.has_seen(sequence);

@@ -127,3 +127,38 @@ fn count_reads(fixture: &mut Fixture) -> usize {
     use leasehold_protocol::wire::ExecutorRequest::Read;
     fixture.take_executor_requests(|request| matches!(request, Read { .. }).then_some(())).len()
 }
+
+/// Returns a replaying handle with one applied transaction, whose revoke is unanswered and withdrawn.
+fn open_handle_with_withdrawn_revoke() -> (Fixture, HandleId) {
+    let (mut fixture, handles) = open_handles(1, 1, true);
+    acknowledge_run(&mut fixture, 0, 1, 1);
+    start_call(&mut fixture, handles[0], CallKind::Revoke);
+    fixture.advance_time(BLOCK_TIME);
+    expire_call(&mut fixture, handles[0], CallKind::Revoke).unwrap();
+    fixture.submissions.clear();
+    assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1"]);
+    (fixture, handles[0])
+}
+
+#[test]
+fn replays_after_a_withdrawn_revoke_only_if_the_delegation_ended_without_it() {
+    for (is_reserved, is_revoked) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut fixture, _) = open_handle_with_withdrawn_revoke();
+        if is_reserved {
+            // The revoke can still cancel the reservation.
+            fixture.delegations.get_mut(&1).unwrap().is_reserved = true;
+            revert_delegations(&mut fixture, Continuation::Resumable);
+            fixture.advance_time(2 * BLOCK_TIME);
+        }
+        let revoke_height = is_revoked.then(|| fixture.get_height());
+        let info = fixture.delegations.get_mut(&1).unwrap();
+        (info.is_reserved, info.revoke_height) = (false, revoke_height);
+        if !is_reserved {
+            revert_delegations(&mut fixture, Continuation::Resumable);
+        }
+        fixture.advance_time(3 * BLOCK_TIME);
+        let has_resumed = matches!(take_bodies(&mut fixture)[..], [Body::Resume { .. }]);
+        let has_rolled_back = take_outcomes(&mut fixture) == ["rolled back 1..=1"];
+        assert_eq!((has_resumed, has_rolled_back), (!is_revoked, is_revoked), "{is_reserved}");
+    }
+}
