@@ -211,6 +211,12 @@ impl Batches {
         handle: HandleId,
     ) -> Option<RequestId> {
         self.delegates.remove_request(handle);
+        for (&id, purpose) in &self.purposes {
+            if matches!(purpose, Purpose::Resume(_, members) if members.iter().any(|it| it.0 == handle))
+            {
+                ledger.withdraw_submission(id);
+            }
+        }
         let (id, requests) = self.purposes.iter_mut().find_map(|(&id, purpose)| {
             let Purpose::Delegate(_, requests) = purpose else { return None };
             requests.iter_mut().find(|it| it.member.0 == handle)?.is_withdrawn = true;

@@ -213,9 +213,9 @@ impl Core {
         self.use_ledger(now, |ledger, environment| ledger.expire_submission(environment, request));
     }
 
-    /// Stops sending the request for a new delegation of released handle `id`. If it was submitted
-    /// alone, returns the ID under which
-    /// [`poll_reply`](Self::poll_reply) has the error of its timeout.
+    /// Stops sending the resumes and the request for a new delegation of released handle `id`. If the
+    /// latter was submitted alone, returns the ID under which [`poll_reply`](Self::poll_reply) has the
+    /// error of its timeout.
     pub fn expire_delegate(&mut self, now: Time, id: HandleId) -> Option<RequestId> {
         self.run_at(now, |Self { context, .. }| {
             context.batches.expire_delegate(&mut context.environment, &mut context.ledger, id)

@@ -162,3 +162,24 @@ fn replays_after_a_withdrawn_revoke_only_if_the_delegation_ended_without_it() {
         assert_eq!((has_resumed, has_rolled_back), (!is_revoked, is_revoked), "{is_reserved}");
     }
 }
+
+#[test]
+fn stops_the_resume_of_a_handle_whose_open_timed_out_and_repeats_the_others() {
+    for handle_count in [1, 2] {
+        let (mut fixture, handles) = open_handles(handle_count, 0, false);
+        revert_delegations(&mut fixture, Continuation::Resumable);
+        let sent = fixture.submissions.pop_front().unwrap();
+        fixture.core.release_handle(handles[0]);
+        assert_eq!(fixture.core.expire_delegate(fixture.now, handles[0]), None);
+        fixture.core.handle_disconnect(fixture.now, sent.connection, "reset".to_owned());
+        fixture.advance_time(SETTLING_TIME);
+        let numbers = take_bodies(&mut fixture).into_iter().flat_map(|body| match body {
+            Body::Resume { delegations, .. } => delegations,
+            body => panic!("expected a resume, received {body:?}"),
+        });
+        assert_eq!(
+            Vec::from_iter(numbers),
+            Vec::from_iter((2..=handle_count).map(DelegationNumber))
+        );
+    }
+}
