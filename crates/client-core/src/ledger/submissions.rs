@@ -29,6 +29,9 @@ const LONG_VALIDITY_BLOCKS: u64 = 100;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 16 * 1024;
 /// A node reports the progress of an upload, at least once per TLS record: 4 s at the minimum rate.
 const MAX_UPLOAD_REPORT_DELAY_S: u64 = 5;
+/// Behind a proxy that forwards only whole WebSocket frames, it reports none. A longer upload is
+/// repeated after its expiry, and so exceeds the default timeout.
+const MAX_UNREPORTED_UPLOAD_S: u64 = 15;
 /// A transaction that has waited longer than a block may have been sent to a former leader.
 const DISCOVERY_DELAY: Duration = Duration::from_millis(600);
 
@@ -75,10 +78,13 @@ impl Submission {
         matches!(self.stage, Stage::Sent { node, .. } if filter(node))
     }
 
+    fn has_expired(&self) -> bool {
+        matches!(self.last_refusal, Some(Error::Expired { .. }))
+    }
+
     fn sign_body(&self, environment: &mut Environment, height: Height) -> Signed {
-        let has_expired = matches!(self.last_refusal, Some(Error::Expired { .. }));
         let valid_until_height =
-            height + if has_expired { LONG_VALIDITY_BLOCKS } else { VALIDITY_BLOCKS };
+            height + if self.has_expired() { LONG_VALIDITY_BLOCKS } else { VALIDITY_BLOCKS };
         let transaction = Transaction {
             chain_id: environment.network.chain_id,
             signer: self.key.get_public_key(),
@@ -151,10 +157,17 @@ impl Submissions {
 
     /// Returns for how long the large transactions that `node` has not answered may keep it silent.
     pub fn get_upload_time(&self, node: NodeIndex) -> Duration {
-        let sent = self.pending.values().filter(|entry| entry.is_sent_to(|target| target == node));
-        let sizes = sent.flat_map(|entry| &entry.signed).map(|signed| signed.encoding.len() as u64);
-        let upload_time_s: u64 = sizes.map(|byte_count| byte_count / MIN_UPLOAD_BYTES_PER_S).sum();
-        Duration::from_secs(upload_time_s.min(MAX_UPLOAD_REPORT_DELAY_S))
+        let (mut total_s, mut limit_s) = (0, MAX_UPLOAD_REPORT_DELAY_S);
+        for entry in self.pending.values().filter(|it| it.is_sent_to(|target| target == node)) {
+            let Some(signed) = &entry.signed else { continue };
+            let upload_time_s = signed.encoding.len() as u64 / MIN_UPLOAD_BYTES_PER_S;
+            total_s += upload_time_s;
+            // The limit must not grow with a stream of writes, unless a first attempt has failed:
+            // one frame may hold several transactions.
+            let is_repeated = signed.unanswered_count > 1 || entry.has_expired();
+            limit_s = limit_s.max(if is_repeated { u64::MAX } else { upload_time_s });
+        }
+        Duration::from_secs(total_s.min(limit_s).min(MAX_UNREPORTED_UPLOAD_S))
     }
 
     pub fn start_submission(

@@ -106,3 +106,33 @@ fn tries_each_voter_when_relays_have_no_leader() {
     relays.sort_unstable();
     assert_eq!(relays, [1, 2, 3, 4]);
 }
+
+/// A proxy that forwards only whole WebSocket frames hides an upload's progress.
+#[test]
+fn keeps_a_silent_leader_for_the_upload_time_of_one_transaction_up_to_15_s() {
+    for (number_count, silence_s) in [(22_500, 10), (125_000, 15)] {
+        let mut fixture = Fixture::new();
+        start_submission(&mut fixture, number_count);
+        let first = fixture.submissions.pop_front().unwrap();
+        fixture.silent_nodes.insert(0);
+        fixture.advance_time(silence_s * SECOND);
+        assert!(fixture.peers.contains_key(&first.connection) && fixture.submissions.is_empty());
+        fixture.advance_time(3 * SECOND);
+        assert_ne!(get_node(&fixture, &fixture.submissions[0]), 0);
+    }
+}
+
+/// One WebSocket frame can hold several transactions.
+#[test]
+fn keeps_a_silent_relay_for_the_upload_time_of_all_repeated_transactions() {
+    let mut fixture = Fixture::new();
+    (0..4).for_each(|_| start_submission(&mut fixture, 8000));
+    fixture.submissions.clear();
+    fixture.silent_nodes.insert(0);
+    fixture.advance_time(7 * SECOND);
+    let copy = fixture.submissions.pop_front().expect("a voter relays within 7 s");
+    fixture.submissions.clear();
+    fixture.silent_nodes.insert(get_node(&fixture, &copy));
+    fixture.advance_time(11 * SECOND);
+    assert!(fixture.peers.contains_key(&copy.connection) && fixture.submissions.is_empty());
+}
