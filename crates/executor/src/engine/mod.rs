@@ -408,7 +408,7 @@ impl Engine {
     /// Whether the process can exit without reverting anything.
     pub fn is_drained(&self) -> bool {
         self.lease.is_drained()
-            && !self.standby.replicas.is_needed(self.lease.is_reported_suspended())
+            && !self.standby.replicas.is_needed()
             && self.delegations.len() + self.voters.loader.count_loads() == 0
             && !self.feed.has_pending_blocks()
     }

@@ -1,5 +1,7 @@
 //! A standby's replicas: their endings, their loss, and the executor's exit.
 
+use std::time::Duration;
+
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
@@ -73,6 +75,38 @@ fn completes_a_drain_only_when_no_group_names_it_as_the_standby() {
     cluster.executors[PRIMARY].holds_commits = false;
     cluster.run_blocks(3);
     assert!(!is_named(&cluster) && cluster.executors[STANDBY].engine.is_drained());
+}
+
+#[test]
+fn continues_a_drain_through_an_outage_until_its_promotion_in_an_empty_group_is_decided() {
+    let (mut cluster, first, writer) = start_match(2);
+    let group = cluster.get_group(first).id;
+    let finish = ExecutorRequest::Finish { channel: 0, number: 1, operations: &[], result: b"" };
+    cluster.executors[PRIMARY].send_requests(writer.connection, &[finish]);
+    cluster.run_blocks(3);
+    // The primary cannot detach the standby meanwhile.
+    cluster.executors[PRIMARY].holds_commits = true;
+    cluster.executors[STANDBY].engine.start_drain();
+    cluster.run_blocks(2);
+
+    // The outage suspends the standby's lease, and its `Promote` waits for a block.
+    (cluster.holds_streams, cluster.executors[STANDBY].holds_commits) = (true, true);
+    cluster.advance_time(Duration::from_secs(7));
+    assert!(!cluster.executors[STANDBY].engine.is_drained());
+    let second = cluster.delegate("second");
+    assert_eq!(cluster.get_group(second).id, group);
+    assert!(!cluster.executors[STANDBY].engine.is_drained());
+
+    cluster.executors[STANDBY].holds_commits = false;
+    let promote = cluster.executors[STANDBY].held_commits.remove(0);
+    cluster.seal_block(Some(&promote)).unwrap().unwrap().result.unwrap();
+    let lease = cluster.executors[0].get_info(second).assignment.lease;
+    assert_eq!(cluster.find_executor(lease), STANDBY);
+    (cluster.holds_streams, cluster.executors[PRIMARY].holds_commits) = (false, false);
+    cluster.run_blocks(10);
+    assert!(cluster.executors[STANDBY].engine.is_drained());
+    let end = cluster.executors[0].get_info(second).end.unwrap();
+    assert_eq!((end.reason, end.is_reverted), (EndReason::Moved, false));
 }
 
 #[test]

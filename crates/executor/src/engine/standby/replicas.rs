@@ -78,10 +78,10 @@ impl Replicas {
 
     /// Whether an exit would make some primary hold its outputs, or lose a promotion. A candidate
     /// counts until it is superseded, because its `Attach` may be on its way to the ledger. An empty
-    /// group may get a member at any time, which is worth a wait only while the ledger is reachable.
-    pub fn is_needed(&self, is_suspended: bool) -> bool {
+    /// group counts too, also while the lease is suspended: it may get a member before a promotion.
+    pub fn is_needed(&self) -> bool {
         let may_be_promoted = |it: &Receiver| !matches!(it.phase, Phase::Reserved { .. });
-        self.count_members() > 0 || (!is_suspended && self.receivers.values().any(may_be_promoted))
+        self.count_members() > 0 || self.receivers.values().any(may_be_promoted)
     }
 
     fn is_unavailable(&self, context: &StandbyContext<'_>) -> bool {
