@@ -59,3 +59,6 @@ The case `checks/simulator-excuses-revert-after-delays` is expected to fail. It 
 
 Seed 411059 of `309e413d` fails with `faulty executor 16 removed its healthy partner`, but both executors had failed. The primary lost power at 81.8 s, during a ledger outage. The standby was cut off at 92.3 s,
 and its `Promote` of 93.7 s never arrived. `check_partner_removal` takes a killed partner for healthy from 6 s after its restart, although it has lost its state. The check was left as it is.
+
+Seed 1001659 of `1cdb9f88` is the same false alarm. The primary lost power at 93.8 s, during a ledger outage, and restarted without its state at 94.3 s. Everything that the standby sent was dropped from 103.5 s on.
+It requested `Promote` at 104.1 s, when the ledger answered again, which is 9.8 s after the restart. No block included that, so nobody was removed from the group, and both leases expired at height 135.
