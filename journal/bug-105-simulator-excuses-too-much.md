@@ -55,10 +55,14 @@ The likely cause, not confirmed: `client_cut_from_leader` also drops messages be
 **Tests.** `adds_only_the_duration_of_each_election_after_the_first`, and the injected bug `report-ignored`.
 The case `checks/simulator-excuses-revert-after-delays` is expected to fail. It shows the first exemption on real processes, without a seed: at 2.4 s each way, 4 of 4 executors lose their leases.
 
-## A false alarm
+## False alarms
 
 Seed 411059 of `309e413d` fails with `faulty executor 16 removed its healthy partner`, but both executors had failed. The primary lost power at 81.8 s, during a ledger outage. The standby was cut off at 92.3 s,
 and its `Promote` of 93.7 s never arrived. `check_partner_removal` takes a killed partner for healthy from 6 s after its restart, although it has lost its state. The check was left as it is.
 
 Seed 1001659 of `1cdb9f88` is the same false alarm. The primary lost power at 93.8 s, during a ledger outage, and restarted without its state at 94.3 s. Everything that the standby sent was dropped from 103.5 s on.
 It requested `Promote` at 104.1 s, when the ledger answered again, which is 9.8 s after the restart. No block included that, so nobody was removed from the group, and both leases expired at height 135.
+
+Seed 1012675 of `1cdb9f88` fails with `delegation 50 is revoked although writer ... can reach its executor`, but the revoke was the documented response to three corrupt checkpoints, which blocks 145 to 147 refused.
+The executor was cut from the ledger before block 147, and received blocks 147 to 150 together, so its revoke names height 150. `is_revoke_justified` accepts only a refusal at most one block before
+the named height, and the checker then judged the revoke as one for unreachable writers. The check was left as it is.
