@@ -10,7 +10,7 @@ use leasehold_consensus::{Body, LogIndex, Message, Term};
 use leasehold_net::write_frame;
 use leasehold_protocol::wire::append_value;
 use tokio::io::AsyncWrite;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 use crate::files::lock;
@@ -38,6 +38,8 @@ pub(crate) struct Queue {
     sender: mpsc::Sender<Message>,
     /// The appends that are queued or being written.
     unsent_appends: Arc<Mutex<BTreeSet<AppendKey>>>,
+    /// Ends the connection without sending what is queued or buffered.
+    pub(crate) reset: Arc<Notify>,
 }
 
 pub(crate) struct QueueReceiver {
@@ -48,7 +50,7 @@ pub(crate) struct QueueReceiver {
 pub(crate) fn create_queue() -> (Queue, QueueReceiver) {
     let ((sender, receiver), unsent_appends) = (mpsc::channel(QUEUE_LENGTH), Arc::default());
     (
-        Queue { sender, unsent_appends: Arc::clone(&unsent_appends) },
+        Queue { sender, unsent_appends: Arc::clone(&unsent_appends), reset: Arc::default() },
         QueueReceiver { receiver, unsent_appends },
     )
 }
