@@ -7,6 +7,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The RE
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
+- On a strict budget, a mass revoke among many served matches with alternating numbers costs a write per match of the smaller set (bug 172).
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
@@ -21,14 +22,15 @@ Read or seen once, without a case.
 - A standby attaches after 20 s without its programs, and anonymous partial frames delay large requests. Both are documented limits. A client with a new address per connection can fill its IPv6 /64's share.
 - Two hanging lookups in Node can delay a third. After an outage, Node can keep a silent address first, which costs each connection up to 2.5 s.
 - The pause after a long call is a quarter of its processor time, not of its wall time (`charge_call`). On a starved core the executor fenced itself for an instant in 6 of 9 runs.
-- `restore --trust` of the only administrator restores all its listed rights, also validly withdrawn ones (bug 169). The `program_error` of an abandoned match is public although its records are private again (bug 180).
 - A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`), and a successor that was promoted under 4 s before a cut is revoked instead of moved (`prefers_move`).
 - Upload parts that go directly to the leader do not count as a sign of life (`confirm_transfer`).
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
-- Without `O_TMPFILE`, a `backup` that is interrupted during its final copy leaves its temporary file.
-- On `309e413d`, simulator seed 410413 returns records after 15.1 s (P4), and seed 411059 reverts a delegation whose faulty executor had removed its partner (P6). Neither was traced, and later commits change their runs.
-- Fenced holders got `invalid` instead of `displaced` 4 times in seed 336 of the independent check, and never in 256 displacements without faults.
+- A `program_error` that quotes a private record may become public if the owner of the abandoned match deletes that record (bug 242).
+- A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).
+- Four executors that shared one link of 1 Mbit/s revoked matches after 22 to 27 s in 5 of 6 runs, and reverted some in one. That may be bug 62.
+- If all four followers lose their packets above 1,400 bytes to the leader, matches with records of 30 kB revert (one run).
+- A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
 ## Targets that are missed
