@@ -27,6 +27,8 @@ Read or seen once, without a case.
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
 - A `program_error` that quotes a private record may become public if the owner of the abandoned match deletes that record (bug 242).
+- `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
+- A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).
 - Four executors that shared one link of 1 Mbit/s revoked matches after 22 to 27 s in 5 of 6 runs, and reverted some in one. That may be bug 62.
 - If all four followers lose their packets above 1,400 bytes to the leader, matches with records of 30 kB revert (one run).
@@ -52,6 +54,7 @@ Read or seen once, without a case.
 
 - The simulator has [exemptions](bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
 - CI ignores the result of each case that `tests/cases/expected-failures.txt` marks as intermittent, also for fixed bugs.
+- The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 
 ## Not tested

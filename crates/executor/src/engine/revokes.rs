@@ -29,9 +29,9 @@ const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
 /// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
-/// A congested link can pass no answer for several seconds, so each load gets as long as the 15 s
-/// until its records are writable allow. The revoke of an unserved delegation takes 15 blocks.
-const GRANT_STALL_BLOCKS: u64 = 18;
+/// The records must be writable within 15 s. The revoke of an unserved delegation can wait
+/// [`REVOKE_RETRY_BLOCKS`] for an earlier one, takes 15 blocks, and may meet an election.
+const GRANT_STALL_BLOCKS: u64 = 12;
 /// The final checkpoint needs no addition, so it usually ends the delegation sooner.
 const ADDITION_STALL_BLOCKS: u64 = 20;
 /// A promoted delegation is served while its base loads, and a revoke would revert its transactions.

@@ -157,6 +157,21 @@ fn ends_a_delegation_whose_grant_does_not_arrive() {
 }
 
 #[test]
+fn ends_successive_stalled_grants_early_enough_for_an_election() {
+    const ELECTION_BLOCKS: u64 = 5;
+    let mut fixture = Fixture::new();
+    fixture.holds_grants = true;
+    let assignments = ["first", "second"].map(|name| {
+        let operations = encode_put(0, &create_value(0, 60_000)).into();
+        fixture.delegate_with(Delegate { operations, ..create_delegate(name, 1) })
+    });
+    fixture.run_blocks(MAX_LOCKED_BLOCKS - ELECTION_BLOCKS);
+    for assignment in assignments {
+        assert_eq!(get_end_reason(&fixture, assignment), Some((EndReason::Revoked, true)));
+    }
+}
+
+#[test]
 fn gives_up_the_lease_if_the_revoke_of_a_stalled_load_is_lost() {
     let mut fixture = Fixture::new();
     (fixture.holds_grants, fixture.drops_relays) = (true, true);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, UNIX_EPOCH};
 
 use leasehold_api::{
     BlockSummary, ClassWrites, Failover, LostExecutor, RecentActivity, Revert, Stall,
@@ -38,15 +38,21 @@ pub(super) struct Activity {
 }
 
 pub(super) async fn record_activity(server: Arc<Server>) {
-    let mut height = 0;
+    let (mut height, start_time) = (0, Instant::now());
     loop {
         server.node.wait_for_height(Height(height + 1)).await;
         // A snapshot raises the height without blocks.
         let latest_height = server.node.get_status().height;
         let blocks = server.node.get_recent_blocks();
         let new_heights = height + 1..=latest_height.0;
+        // Computed each time, so that it follows a correction of the wall clock.
+        let start_since_epoch =
+            UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(start_time.elapsed());
         for block in blocks.iter().filter(|block| new_heights.contains(&block.height.0)) {
-            server.metrics.count_block(block);
+            // Prometheus would take the reverts of a replayed block for new ones.
+            if u128::from(block.sealed_unix_ms) >= start_since_epoch.as_millis() {
+                server.metrics.count_block(block);
+            }
             let mut activity = server.activity.lock().expect("no holder of the lock panics");
             activity.append_block(block);
         }

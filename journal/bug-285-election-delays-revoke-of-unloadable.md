@@ -1,0 +1,7 @@
+# Bug 285: a grant that could not load stayed locked for up to 17.3 s
+
+- **Found by** the independent review of the fix of bug 227, which caused it.
+- **Symptom.** On a path that drops packets above 500 bytes, and with an election, the records of new matches were writable after 15.7 to 17.3 s in 5 of 6 runs.
+- **Cause.** The fix waited 18 blocks for an answer, and the revoke takes 15. That left no time for an election, or for the 4 blocks in which an earlier revoke holds back the next.
+- **Fix.** A grant gets 12 blocks again. The case then took 12.9 to 13.5 s in 3 runs, and `history/slow-downlink-revokes-match --grant` had no revoke in 60 matches.
+- **Tests.** `ends_successive_stalled_grants_early_enough_for_an_election`; the case `history/election-delays-revoke-of-unloadable`, whose verdict depends on the machine's load.
