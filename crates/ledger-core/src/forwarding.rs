@@ -127,10 +127,7 @@ impl Forwarder {
                     Message::ReportUnreachable(number),
                 )]);
             }
-            &Command::Detach { connection, .. } => {
-                self.sender.abandon_payloads(connection);
-                return None;
-            }
+            Command::Detach { .. } => return None,
         };
         self.connections.insert(lease, connection);
         let requester = match message {
@@ -139,12 +136,7 @@ impl Forwarder {
             // A renewal or a demand must not wait behind an upload.
             _ => return Some(vec![encode_message(leader, lease, message)]),
         };
-        self.sender.push_payload(
-            now,
-            connection,
-            encode_value(&(lease, message)).into(),
-            requester,
-        );
+        self.sender.push_payload(now, encode_value(&(lease, message)).into(), requester);
         Some(self.take_segments(leader))
     }
 
@@ -157,12 +149,9 @@ impl Forwarder {
         self.sender.get_deadline()
     }
 
-    pub fn handle_timeout(&mut self, now: Time, view: &View) -> Vec<Output> {
-        let has_discarded = self.sender.discard_backlog(now);
-        let probe = self.sender.handle_timeout(now);
-        let Some(leader) = find_other_leader(view) else { return Vec::new() };
-        let reset = has_discarded.then_some(Output::ResetBulkConnection(leader));
-        reset.into_iter().chain(probe.map(|probe| encode_segment(leader, probe))).collect()
+    pub fn handle_timeout(&mut self, now: Time, view: &View) -> Option<Output> {
+        let probe = self.sender.handle_timeout(now)?;
+        Some(encode_segment(find_other_leader(view)?, probe))
     }
 
     /// Returns `None` if the message is obsolete, or needs no more than `outputs`.

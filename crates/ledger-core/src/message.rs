@@ -84,8 +84,6 @@ pub enum Output {
         data: Bytes,
         is_ordered: bool,
     },
-    /// Drop the ordered data that has yet to reach this node, also from the socket's buffer.
-    ResetBulkConnection(NodeIndex),
     /// Pass the data to `Consensus::send_preview`.
     Preview(Bytes),
     Propose {

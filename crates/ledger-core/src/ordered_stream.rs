@@ -3,9 +3,6 @@
 //! An executor relies on its connection to lose nothing, but a reset between two nodes loses
 //! messages silently. The follower therefore keeps each payload until the leader acknowledges it.
 //! It repeats payloads only after the leader has reported a gap, so a slow link carries no copies.
-//!
-//! An executor gets past a backlog by replacing its connection. The follower does the same with the
-//! backlog that such a connection leaves, because all later payloads would wait behind it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,7 +11,7 @@ use bytes::Bytes;
 use leasehold_protocol::{NodeIndex, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConnectionId, Requester};
+use crate::Requester;
 
 /// Many probes fit into the 1.6 s for which an executor awaits a confirmation.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,10 +21,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_IN_FLIGHT_COUNT: usize = 512;
 /// The executors' flow control normally keeps far less pending.
 const MAX_PENDING_BYTES: usize = 64 * 1024 * 1024;
-/// An executor counts an upload as late after this long. A fast link delivers abandoned payloads.
-const BACKLOG_TIMEOUT: Duration = Duration::from_millis(800);
-/// A new connection would cost more than a smaller backlog.
-const MIN_DISCARDED_BYTES: usize = 8 * 1024;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Segment {
@@ -50,22 +43,14 @@ pub(crate) struct Acknowledgement {
 }
 
 struct PendingPayload {
-    /// Empty once it has been discarded. It keeps its sequence number, which the leader may have seen.
     payload: Bytes,
-    /// `None` once that connection has abandoned the payload.
-    connection: Option<ConnectionId>,
     /// The request that the acknowledgement confirms.
     requester: Option<Requester>,
-    push_time: Time,
 }
 
 impl PendingPayload {
     fn count_bytes(&self) -> usize {
         size_of::<Self>() + self.payload.len()
-    }
-
-    fn count_abandoned_bytes(&self) -> usize {
-        if self.connection.is_none() { self.payload.len() } else { 0 }
     }
 }
 
@@ -79,7 +64,6 @@ pub(crate) struct StreamSender {
     first_sequence: u64,
     pending: VecDeque<PendingPayload>,
     pending_bytes: usize,
-    abandoned_bytes: usize,
     /// The elements of `pending` that have been sent in this round.
     sent_count: usize,
     progress_time: Time,
@@ -88,48 +72,16 @@ pub(crate) struct StreamSender {
 
 impl StreamSender {
     /// Drops `payload` beyond `MAX_PENDING_BYTES`. The executor repeats its commit.
-    pub fn push_payload(
-        &mut self,
-        now: Time,
-        connection: ConnectionId,
-        payload: Bytes,
-        requester: Option<Requester>,
-    ) {
+    pub fn push_payload(&mut self, now: Time, payload: Bytes, requester: Option<Requester>) {
         self.stream_id.get_or_insert(now.as_nanos());
         if self.pending.is_empty() {
             self.record_progress(now);
         }
         if self.pending_bytes < MAX_PENDING_BYTES {
-            let pending =
-                PendingPayload { payload, connection: Some(connection), requester, push_time: now };
+            let pending = PendingPayload { payload, requester };
             self.pending_bytes += pending.count_bytes();
             self.pending.push_back(pending);
         }
-    }
-
-    /// The executor on `connection` no longer awaits its payloads, and repeats what it still needs.
-    pub fn abandon_payloads(&mut self, connection: ConnectionId) {
-        for pending in self.pending.iter_mut().filter(|it| it.connection == Some(connection)) {
-            pending.connection = None;
-            self.abandoned_bytes += pending.payload.len();
-        }
-    }
-
-    /// Empties the abandoned payloads if the stream is late. Returns whether it did, in which case
-    /// the transport must discard its copies. The next probe then reveals the gap.
-    pub fn discard_backlog(&mut self, now: Time) -> bool {
-        if now < self.get_backlog_deadline() {
-            return false;
-        }
-        let abandoned = self.pending.iter_mut().filter(|it| it.connection.is_none());
-        abandoned.for_each(|pending| pending.payload = Bytes::new());
-        self.pending_bytes -= std::mem::take(&mut self.abandoned_bytes);
-        true
-    }
-
-    fn get_backlog_deadline(&self) -> Time {
-        let oldest = self.pending.front().filter(|_| self.abandoned_bytes > MIN_DISCARDED_BYTES);
-        oldest.map_or(Time::MAX, |oldest| oldest.push_time + BACKLOG_TIMEOUT)
     }
 
     pub fn poll_segment(&mut self) -> Option<Segment> {
@@ -161,10 +113,10 @@ impl StreamSender {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        (!self.pending.is_empty()).then(|| self.probe_at.min(self.get_backlog_deadline()))
+        (!self.pending.is_empty()).then_some(self.probe_at)
     }
 
-    /// Follows `discard_backlog`. Returns a probe, if one is due.
+    /// Returns a probe, if one is due.
     pub fn handle_timeout(&mut self, now: Time) -> Option<Segment> {
         self.get_deadline().filter(|deadline| *deadline <= now)?;
         if now >= self.progress_time + STALL_TIMEOUT {
@@ -183,10 +135,7 @@ impl StreamSender {
         self.first_sequence += count as u64;
         self.sent_count = self.sent_count.saturating_sub(count);
         (self.pending.drain(..count))
-            .inspect(|pending| {
-                self.pending_bytes -= pending.count_bytes();
-                self.abandoned_bytes -= pending.count_abandoned_bytes();
-            })
+            .inspect(|pending| self.pending_bytes -= pending.count_bytes())
             .filter_map(|pending| pending.requester)
             .collect()
     }
@@ -206,7 +155,7 @@ pub(crate) struct StreamReceiver {
 }
 
 impl StreamReceiver {
-    /// Returns the answer, and the segment's payload if it is the next one and was not discarded.
+    /// Returns the answer, and the segment's payload if it is the next one.
     pub fn receive_segment(
         &mut self,
         from: NodeIndex,
@@ -218,10 +167,7 @@ impl StreamReceiver {
         let next_sequence = expected_sequence.saturating_add(u64::from(payload.is_some()));
         self.positions.insert(from, (stream_id, next_sequence));
         let gap_round = (sequence > expected_sequence).then_some(round);
-        (
-            Acknowledgement { stream_id, next_sequence, gap_round },
-            payload.filter(|it| !it.is_empty()),
-        )
+        (Acknowledgement { stream_id, next_sequence, gap_round }, payload)
     }
 }
 
@@ -234,7 +180,7 @@ mod tests {
     fn push_payloads(sender: &mut StreamSender, now: Time, requests: std::ops::Range<u64>) {
         for request in requests {
             let requester = Some(Requester { connection: 0, request });
-            sender.push_payload(now, 0, request.to_le_bytes().to_vec().into(), requester);
+            sender.push_payload(now, request.to_le_bytes().to_vec().into(), requester);
         }
     }
 
@@ -288,7 +234,7 @@ mod tests {
     fn bounds_what_it_keeps_for_an_unreachable_leader() {
         let (mut sender, mut receiver) = (StreamSender::default(), StreamReceiver::default());
         let payload = Bytes::from(vec![0; MAX_PENDING_BYTES / 64]);
-        (0..100).for_each(|_| sender.push_payload(START_TIME, 0, payload.clone(), None));
+        (0..100).for_each(|_| sender.push_payload(START_TIME, payload.clone(), None));
         assert_eq!(std::iter::from_fn(|| sender.poll_segment()).count(), 64);
         let mut now = START_TIME;
         while let Some(deadline) = sender.get_deadline() {

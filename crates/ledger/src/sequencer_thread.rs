@@ -253,9 +253,6 @@ impl SequencerThread {
                 Output::Forward { to, data, is_ordered } => {
                     self.node.0.replication.forward(to, data, is_ordered)
                 }
-                Output::ResetBulkConnection(to) => {
-                    self.node.0.replication.reset_bulk_connection(to)
-                }
                 Output::Preview(data) => self.node.0.replication.send_preview(data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
                 Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),

@@ -104,11 +104,6 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         &mut self.input
     }
 
-    /// Drops the buffered bytes.
-    pub fn into_inner(self) -> R {
-        self.input
-    }
-
     /// Returns the next payload, or `None` if the peer closed the connection between frames.
     /// Cancel-safe. After an error, [`find_protocol_error`] gives the reason to send to the peer.
     pub async fn read_frame(&mut self) -> io::Result<Option<Bytes>> {

@@ -38,7 +38,6 @@ pub(crate) enum Input {
         data: Bytes,
         is_ordered: bool,
     },
-    ResetBulkConnection(NodeIndex),
     Preview(Bytes),
     /// `InputSender::reads` is no longer empty.
     Reads,
@@ -171,7 +170,6 @@ impl RaftThread {
             Input::Receiving(from) => consensus.handle_receiving(now, from),
             Input::Propose(term, data) => consensus.propose(now, term, data),
             Input::Forward { to, data, is_ordered } => consensus.forward(to, data, is_ordered),
-            Input::ResetBulkConnection(to) => self.transport.reset_bulk_connection(to),
             Input::Preview(data) => consensus.send_preview(&data),
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),

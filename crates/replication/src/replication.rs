@@ -182,11 +182,6 @@ impl Replication {
         self.inputs.send(Input::Forward { to, data, is_ordered });
     }
 
-    /// Replaces the bulk connection to the voter `to`, which drops the messages that wait on it.
-    pub fn reset_bulk_connection(&self, to: NodeIndex) {
-        self.inputs.send(Input::ResetBulkConnection(to));
-    }
-
     /// See `Consensus::send_preview`.
     pub fn send_preview(&self, data: Bytes) {
         self.inputs.send(Input::Preview(data));

@@ -10,7 +10,7 @@ use leasehold_consensus::{Body, LogIndex, Message, Term};
 use leasehold_net::write_frame;
 use leasehold_protocol::wire::append_value;
 use tokio::io::AsyncWrite;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use crate::files::lock;
@@ -38,8 +38,6 @@ pub(crate) struct Queue {
     sender: mpsc::Sender<Message>,
     /// The appends that are queued or being written.
     unsent_appends: Arc<Mutex<BTreeSet<AppendKey>>>,
-    /// Ends the connection without sending what is queued or buffered.
-    pub(crate) reset: Arc<Notify>,
 }
 
 pub(crate) struct QueueReceiver {
@@ -50,7 +48,7 @@ pub(crate) struct QueueReceiver {
 pub(crate) fn create_queue() -> (Queue, QueueReceiver) {
     let ((sender, receiver), unsent_appends) = (mpsc::channel(QUEUE_LENGTH), Arc::default());
     (
-        Queue { sender, unsent_appends: Arc::clone(&unsent_appends), reset: Arc::default() },
+        Queue { sender, unsent_appends: Arc::clone(&unsent_appends) },
         QueueReceiver { receiver, unsent_appends },
     )
 }

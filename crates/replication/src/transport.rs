@@ -106,12 +106,6 @@ impl Transport {
         }
     }
 
-    pub(crate) fn reset_bulk_connection(&self, to: NodeIndex) {
-        if let Some(queue) = lock(&self.routes).find_connection(&(to, Lane::Bulk)) {
-            queue.reset.notify_one();
-        }
-    }
-
     /// Returns the callback for the parts of one transfer. A short transfer is never reported.
     pub(crate) fn create_progress_reporter(&self, peer: NodeIndex) -> impl FnMut() {
         let mut last_time = None;
@@ -249,10 +243,6 @@ impl Transport {
         let Err(error) = tokio::select! {
             result = self.receive_messages(&mut reader, peer, lane, &sender) => result,
             result = receiver.send_messages(&mut writer) => result,
-            () = sender.reset.notified() => {
-                let result = reader.into_inner().unsplit(writer).reset_on_close();
-                result.and(Err(io::Error::other("the connection was reset to discard its backlog")))
-            }
         };
         lock(&self.routes).remove_connection(&(peer, lane), &sender);
         error

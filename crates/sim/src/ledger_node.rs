@@ -401,8 +401,6 @@ impl LedgerNode {
                 context.increment_counter("ledger.forwarded");
                 self.consensus.forward(to, data, is_ordered);
             }
-            // The old copies still arrive, as they may after a real reset.
-            Output::ResetBulkConnection(_) => {}
             Output::Preview(data) => {
                 context.increment_counter("ledger.preview");
                 self.consensus.send_preview(&data);

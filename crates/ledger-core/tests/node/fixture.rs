@@ -59,7 +59,6 @@ pub struct Node {
     pub last_position: LogPosition,
     pub proposal: Option<Bytes>,
     pub forwarded: Vec<(NodeIndex, Bytes)>,
-    pub bulk_resets: Vec<NodeIndex>,
     pub previews: Vec<Bytes>,
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
@@ -93,7 +92,6 @@ impl Node {
             last_position: LogPosition::default(),
             proposal: None,
             forwarded: Vec::new(),
-            bulk_resets: Vec::new(),
             previews: Vec::new(),
             snapshots: Vec::new(),
             restart_points: Vec::new(),
@@ -285,7 +283,6 @@ impl Node {
                     self.sessions[connection as usize].handle_response(response);
                 }
                 Output::Forward { to, data, .. } => self.forwarded.push((to, data)),
-                Output::ResetBulkConnection(to) => self.bulk_resets.push(to),
                 Output::Preview(data) => self.previews.push(data),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),

@@ -58,14 +58,6 @@ impl Route {
         self.send_last_part(8, transaction);
     }
 
-    /// Sends a part of commit 9, and follows the lease again, which abandons that part.
-    fn abandon_part(&mut self, byte_count: usize) {
-        let bytes = vec![0; byte_count].into();
-        self.follower.send_request(EXECUTOR, LedgerRequest::CommitPart { id: 9, bytes });
-        let height = self.follower.get_view().get_height();
-        self.follower.follow_lease(EXECUTOR, self.lease, height);
-    }
-
     /// Runs the follower's timers. `count_copies` says how often the message at an index of
     /// `messages` arrives.
     fn exchange_messages(&mut self, duration: Duration, count_copies: impl Fn(usize) -> usize) {
@@ -181,53 +173,4 @@ fn refuses_a_commit_whose_first_parts_only_the_previous_leader_has() {
     let kinds = route.follower.take_kinds(EXECUTOR);
     assert_eq!(kinds, ["received", "received", "received", "unavailable"]);
     assert_eq!(route.count_included_commits(), 0);
-}
-
-#[test]
-fn exempts_a_renewal_in_parts_from_the_limit_of_the_commit_queue() {
-    for (is_renewal, expected_refusals) in [(true, &[][..]), (false, &["overloaded"])] {
-        let mut route = Route::new();
-        for id in 0..u64::from(2 * BLOCK_WRITES) {
-            let transaction = route.follower.sign_commit(route.lease);
-            let request = LedgerRequest::Commit { id, transaction, is_renewal: false };
-            route.leader.send_request(EXECUTOR, request);
-        }
-        let transaction = route.send_first_parts();
-        let request = LedgerRequest::Commit { id: 7, transaction, is_renewal };
-        route.follower.send_request(EXECUTOR, request);
-        route.exchange_messages(BLOCK_TIME, |index| usize::from(index != 1));
-        let expected_kinds = [&["received"; 3], expected_refusals].concat();
-        assert_eq!(route.follower.take_kinds(EXECUTOR), expected_kinds);
-    }
-}
-
-#[test]
-fn discards_a_late_backlog_that_its_executor_has_abandoned() {
-    const PART_BYTES: usize = 100_000;
-    let mut route = Route::new();
-    route.abandon_part(PART_BYTES);
-    route.send_commits();
-    route.exchange_messages(3 * BLOCK_TIME, |_| 0);
-    assert_eq!(route.follower.bulk_resets, [route.leader_index]);
-    route.messages.clear();
-    route.exchange_messages(BLOCK_TIME, |_| 1);
-    let byte_count: usize = route.messages.iter().map(Bytes::len).sum();
-    assert!(byte_count < PART_BYTES / 10, "{byte_count} bytes followed the reset");
-    assert_eq!(route.take_confirmations(), [9, 7, 7, 7, 8]);
-    assert_eq!(route.count_included_commits(), 2);
-    assert_eq!(route.follower.sequencer.get_deadline(), None);
-}
-
-#[test]
-fn keeps_the_connection_unless_a_large_abandoned_backlog_is_late() {
-    let mut route = Route::new();
-    route.abandon_part(100_000);
-    route.exchange_messages(BLOCK_TIME, |_| 0);
-    route.exchange_messages(BLOCK_TIME / 2, |_| 1);
-    assert_eq!(route.take_confirmations(), [9]);
-    route.abandon_part(2000);
-    let bytes = vec![0; 100_000].into();
-    route.follower.send_request(EXECUTOR, LedgerRequest::CommitPart { id: 10, bytes });
-    route.exchange_messages(5 * BLOCK_TIME, |_| 0);
-    assert_eq!(route.follower.bulk_resets, [0; 0]);
 }
