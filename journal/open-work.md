@@ -30,7 +30,6 @@ Read or seen once, without a case.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).
-- Four executors that shared one link of 1 Mbit/s revoked matches after 22 to 27 s in 5 of 6 runs, and reverted some in one. That may be bug 62.
 - If all four followers lose their packets above 1,400 bytes to the leader, matches with records of 30 kB revert (one run).
 - A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.

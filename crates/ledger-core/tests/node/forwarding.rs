@@ -174,3 +174,21 @@ fn refuses_a_commit_whose_first_parts_only_the_previous_leader_has() {
     assert_eq!(kinds, ["received", "received", "received", "unavailable"]);
     assert_eq!(route.count_included_commits(), 0);
 }
+
+#[test]
+fn exempts_a_renewal_in_parts_from_the_limit_of_the_commit_queue() {
+    for (is_renewal, expected_refusals) in [(true, &[][..]), (false, &["overloaded"])] {
+        let mut route = Route::new();
+        for id in 0..u64::from(2 * BLOCK_WRITES) {
+            let transaction = route.follower.sign_commit(route.lease);
+            let request = LedgerRequest::Commit { id, transaction, is_renewal: false };
+            route.leader.send_request(EXECUTOR, request);
+        }
+        let transaction = route.send_first_parts();
+        let request = LedgerRequest::Commit { id: 7, transaction, is_renewal };
+        route.follower.send_request(EXECUTOR, request);
+        route.exchange_messages(BLOCK_TIME, |index| usize::from(index != 1));
+        let expected_kinds = [&["received"; 3], expected_refusals].concat();
+        assert_eq!(route.follower.take_kinds(EXECUTOR), expected_kinds);
+    }
+}
