@@ -66,3 +66,6 @@ It requested `Promote` at 104.1 s, when the ledger answered again, which is 9.8 
 Seed 1012675 of `1cdb9f88` fails with `delegation 50 is revoked although writer ... can reach its executor`, but the revoke was the documented response to three corrupt checkpoints, which blocks 145 to 147 refused.
 The executor was cut from the ledger before block 147, and received blocks 147 to 150 together, so its revoke names height 150. `is_revoke_justified` accepts only a refusal at most one block before
 the named height, and the checker then judged the revoke as one for unreachable writers. The check was left as it is.
+
+On `dd2522a3`, seed 1103536 repeats that false alarm, and seed 1109090 that of 411059. In seed 1106249 a writer reopened its channel on a congested link, which `record_writer` takes for a working path,
+but its requests arrived only after the revoke. Seed 1107216 is the revoke of a grant that got no answer for 12 blocks ([bug 285](bug-285-election-delays-revoke-of-unloadable.md)).
