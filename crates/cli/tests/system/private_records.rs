@@ -258,6 +258,10 @@ fn secret_stays_private_through_a_failover_a_revert_and_a_restore() {
         let profile = restore_backup(system, "saved")?;
         let client = Client::new(&profile)?.with_timeout(TIMEOUT);
         let (anonymous, start) = (Reader::new(&profile, None)?, client.get_height().await?);
+        // `find_leaks` reads from this voter, which can recover after the others have committed.
+        let http = system.create_http(NodeId::Ledger(0));
+        let is_ready = async || Ok((http.send_get("/readyz")?.status() == 200).then_some(()));
+        wait_until("the first voter's readiness", is_ready).await?;
         assert_eq!(anonymous.find_leaks(system, start).await?, [].into(), "after the restore");
         let find_end = async || Ok(client.get_delegation(game.get_number()).await?.end);
         wait_until("the revert", find_end).await?;
