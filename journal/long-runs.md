@@ -1,15 +1,20 @@
 # Long runs since `310bec8`
 
-All ran on one 32-core machine beside other work, at load averages of 25 to 130. So they test correctness, and give no figures.
+All ran on one 32-core machine beside other work, at load averages of 10 to 130. So they test correctness, and give no figures.
+`b4c64390` is the last change of the product. It differs from `dd2522a3` by the undone fix of bug 277.
 
 | Check | Commit | Result |
 |---|---|---|
 | `faults/`: `quick`, `unusual-matches`, `all-voters`, `congestion`, `executors`, `followers`, `leader`, `random-standbys`, `random`, with `--share-cores` | `f4c10b3` | Pass |
-| `faults/outage`, likewise | `f4c10b3` | No violation or revert. It ran 97.01% of its ticks, and its limit is 97.2%. |
-| Simulator, 18,000 seeds from 400000 | `309e413d` | 6 fail: four with the symptom of bug 226, and two [leads](open-work.md#leads) |
-| Simulator, 4,000 seeds from 800000 | `ebc0d456` | Seed 802237 fails: a healthy executor does not return a revoked delegation. That is a symptom of bug 226, but was not traced. |
-| Independent check, 150 matches, seed 336 | `f2075df4` | 37 of 38: three first joins got `already_added` (bug 175) |
+| `faults/`: `election`, `outage`, `rolling-restart`, the three `recovery-*` and the five `failover-*` | `74aae873` | Ten pass. `failover-one-way` is invalid because its generator was late, and misses only its limit for acks. |
+| Simulator, 14,000 seeds from 1000000 | `1cdb9f88` | 4 fail: bugs 280 and 281, and two [false alarms](bug-105-simulator-excuses-too-much.md#false-alarms) |
+| Simulator, 16,000 seeds from 1100000 | `dd2522a3` | 5 fail: three false alarms, the cost of bug 285, and a [lead](open-work.md#leads) |
+| Simulator, 4,000 seeds from 1200000 | `b4c64390` | Pass |
+| Injected bugs, with 300 seeds each | `1cdb9f88` | All 87 are detected, 22 of them only by scripted tests. The controls pass. |
 | Independent check, 150 matches, seeds 336 and 353 | `ebc0d456` | 38 of 38 |
-| Upgrade from `310bec8` under load, and from its crashed directories | `f4c10b3` | Nothing committed is lost |
-
-[The simulator's journal](simulator.md) has the run of the injected bugs.
+| Independent check, 150 matches, seeds 333 and 9119 | `dd2522a3` | 38 of 38 |
+| The independent tests' original 174 scripts | `dd2522a3` | 164 pass, and five show bugs 42, 62, 68, 95 and 98. The other five no longer fit the product, and their replacements in `tests/cases` pass. |
+| Upgrade from `310bec8` under load, from crashed directories, and from backups: seven variants | `dd2522a3` | Nothing committed is lost |
+| `scripts/test-full-size`, except `utilization` | `74aae873` | All 3 pass |
+| Its 4 `utilization` tests, which need idle cores | `74aae873`, `b4c64390` | All fail at a load average near 30. Near 12, two pass, one passes one of two runs, and one fails both ([bug 287](bug-287-admitted-matches-miss-ticks.md)). |
+| The README's demo in a fresh clone | `b4c64390` | Pass |

@@ -31,6 +31,7 @@ Read or seen once, without a case.
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).
 - If all four followers lose their packets above 1,400 bytes to the leader, matches with records of 30 kB revert (one run).
+- On `dd2522a3`, simulator seed 1115440 returns records after 15.03 s (P4). The report of the lost executor came late, and why was not traced.
 - A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
@@ -73,4 +74,4 @@ Read or seen once, without a case.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
-- `faults/outage.toml` on free cores with its present limit, and a complete run of `faults/random.toml` since `c84b94f`.
+- `peak-hot`, `trace-struct` and `one-core` since the commits in [the costs](cost-of-fixes.md).
