@@ -177,6 +177,8 @@ fn disconnects_slow_http_clients_and_serves_others_meanwhile() {
                 drop(timeout(TIMEOUT, stream.read_to_end(&mut response)).await?);
                 assert!(String::from_utf8(response)?.contains(expected), "expected {expected:?}");
             }
+            // The pooled connection has been idle for as long, so the node is just closing it.
+            let http = system.create_http(NodeId::Ledger(0));
             let keys = vec!["k".repeat(256); 1024];
             assert_eq!(http.send_post("/v1/records/read", &json!({ "keys": keys }))?.status(), 200);
             Ok(())
