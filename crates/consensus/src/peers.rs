@@ -36,7 +36,7 @@ pub(crate) struct Peer {
     last_heard: Time,
     append_retry_time: Time,
     /// Until then it counts as receiving or syncing the log.
-    works_until: Time,
+    progress_deadline: Time,
     /// Appended after the first poll of this process arrived, and so after it started.
     barrier: Option<LogPosition>,
     awaits_barrier: bool,
@@ -76,7 +76,7 @@ impl Peers {
         let peer = Peer {
             last_heard: local.now,
             append_retry_time: Time::ZERO,
-            works_until: Time::ZERO,
+            progress_deadline: Time::ZERO,
             barrier: None,
             awaits_barrier: false,
             execution: None,
@@ -112,9 +112,9 @@ impl Peers {
         is_receiving: bool,
     ) {
         let Some(peer) = self.peers.get_mut(&from).filter(|_| local.is_leader()) else { return };
-        peer.works_until = local.now + PROGRESS_TIMEOUT;
+        peer.progress_deadline = local.now + PROGRESS_TIMEOUT;
         if is_receiving {
-            peer.append_retry_time = peer.works_until;
+            peer.append_retry_time = peer.progress_deadline;
         }
     }
 
@@ -122,7 +122,7 @@ impl Peers {
     pub(crate) fn count_working_voters(&self, local: &LocalNode) -> usize {
         let last_index = local.get_log().get_last_index();
         let is_working = |&node: &NodeIndex| {
-            self.peers.get(&node).is_some_and(|peer| local.now < peer.works_until)
+            self.peers.get(&node).is_some_and(|peer| local.now < peer.progress_deadline)
                 || get_progress(local, node).is_some_and(|progress| progress.matched == last_index)
         };
         local.list_other_voters().filter(is_working).count()

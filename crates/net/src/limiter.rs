@@ -115,7 +115,7 @@ impl ConnectionLimiter {
     /// keep out an executor or a ledger node, which need few connections. The same holds among the
     /// addresses of one IPv6 /64, which may be a subnet with both clients and executors.
     /// Returns the ID of the evicted permit.
-    pub fn make_room(&self, address: IpAddr) -> Option<u64> {
+    pub fn evict_connection(&self, address: IpAddr) -> Option<u64> {
         let mut table = lock_table(&self.table);
         let own_host = identify_host(address);
         let is_host_full = self.is_host_full(&table, own_host);
@@ -226,7 +226,7 @@ mod tests {
         let limiter = ConnectionLimiter::new(limits);
         let connect = |address: &str| {
             let address = address.parse().unwrap();
-            (limiter.make_room(address), limiter.acquire_permit(address))
+            (limiter.evict_connection(address), limiter.acquire_permit(address))
         };
         let clients = [(); 4].map(|()| connect("2001:db8::1").1.unwrap());
         assert!(matches!(connect("2001:db8::1"), (None, None)));

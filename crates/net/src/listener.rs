@@ -102,7 +102,7 @@ impl Listener {
         socket: TcpStream,
         address: SocketAddr,
     ) -> Option<(Stream, SocketAddr)> {
-        self.limiter.make_room(address.ip());
+        self.limiter.evict_connection(address.ip());
         let Some(permit) = self.limiter.acquire_permit(address.ip()) else {
             tracing::debug!(%address, "refused a connection above the listener's limits");
             return None;

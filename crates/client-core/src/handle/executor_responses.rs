@@ -12,7 +12,7 @@ use leasehold_protocol::{self as protocol, AdditionId, KeyPreamble, Origin, Sequ
 use super::channel::{Channel, OpenChannel};
 use super::outcomes::Recovery;
 use super::reads::Reader;
-use super::slot::Tenure;
+use super::slot::EpochRelation;
 use super::{Admission, Handle, Phase, Startup};
 use crate::backoff::add_jitter;
 use crate::core::Context;
@@ -84,7 +84,7 @@ impl Handle {
                 self.set_standby(context, standby.map(|address| *address))
             }
             ExecutorResponse::SwitchPlanned { .. } => {
-                if let Some(standby) = self.membership.get_standby_address() {
+                if let Some(standby) = self.known_group.get_standby_address() {
                     let (id, is_dedicated) =
                         (self.outcomes.handle, self.options.has_dedicated_connection);
                     context.executors.prepare_link(
@@ -108,7 +108,7 @@ impl Handle {
     pub fn reopen_channel(&mut self, context: &mut Context) {
         self.leave_channel(context, Channel::Closed { reopen_at: context.environment.now });
         // A standby announces a failover, so its thousands of players need not ask the ledger.
-        if self.membership.get_standby().is_some() {
+        if self.known_group.get_standby().is_some() {
             self.requests.delay_polls(context.environment.now);
         }
     }
@@ -118,7 +118,7 @@ impl Handle {
         let now = context.environment.now;
         let standby =
             standby.map(|address| context.executors.insert_standby(now, assignment.lease, address));
-        if self.membership.set_standby(standby) {
+        if self.known_group.set_standby(standby) {
             let event = Event::Standby(self.get_standby().map(str::to_owned));
             self.outcomes.emit_event(&mut context.environment, event);
         }
@@ -138,14 +138,14 @@ impl Handle {
         let Channel::Opening(address) = *channel else { return };
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
         environment.ready.push(outcomes.handle);
-        let tenure = writer.filter(|_| self.admission.get_close_reason().is_none());
-        match tenure.map(|grant| (self.slot.accept_grant(&grant), grant)) {
-            Some((Tenure::First, grant)) => outcomes.pipeline.start_epoch(grant.count),
-            Some((Tenure::Continued, grant)) => {
+        let writer = writer.filter(|_| self.admission.get_close_reason().is_none());
+        match writer.map(|grant| (self.slot.accept_grant(&grant), grant)) {
+            Some((EpochRelation::First, grant)) => outcomes.pipeline.start_epoch(grant.count),
+            Some((EpochRelation::Continued, grant)) => {
                 outcomes.infer_applied(environment, grant.count, grant.last_sequence);
                 outcomes.pipeline.rewind();
             }
-            Some((Tenure::Interrupted, _)) => {
+            Some((EpochRelation::Interrupted, _)) => {
                 self.admission.start_closing(protocol::Error::Displaced.into());
             }
             None => {}

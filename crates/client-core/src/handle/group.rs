@@ -6,14 +6,14 @@ use leasehold_protocol::wire::StandbyAddress;
 use leasehold_protocol::{GroupEpoch, GroupId};
 
 #[derive(Default)]
-pub(super) struct Membership {
+pub(super) struct KnownGroup {
     /// The group and the latest term that the handle knows of. Terms order the reports of the
     /// executors and of the ledger, either of which may be outdated.
     group: Option<(GroupId, GroupEpoch)>,
     standby: Option<Arc<StandbyAddress>>,
 }
 
-impl Membership {
+impl KnownGroup {
     pub fn get_standby(&self) -> Option<&str> {
         self.standby.as_ref().map(|standby| standby.executor.as_str())
     }

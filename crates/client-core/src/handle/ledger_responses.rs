@@ -147,7 +147,7 @@ impl Handle {
         }
         if info.end.is_some() {
             self.set_standby(context, None);
-            self.membership.leave_group();
+            self.known_group.leave_group();
             self.leave_channel(context, Channel::Finished);
         }
         let (sequence, height) = (info.committed_sequence, info.committed_height);

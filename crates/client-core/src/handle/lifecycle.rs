@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::calls::{CallKind, Calls};
 use super::channel::Channel;
-use super::group::Membership;
+use super::group::KnownGroup;
 use super::outcomes::{Outcomes, Recovery};
 use super::pipeline::Pipeline;
 use super::reads::Reads;
@@ -59,7 +59,7 @@ impl Handle {
             admission: Admission::Accepting,
             phase: Phase::Delegating,
             slot: SlotHolder::new(options.slot, holder_id, now + options.vacancy_timeout),
-            membership: Membership::default(),
+            known_group: KnownGroup::default(),
             calls: Calls::default(),
             startup: Startup::Pending {
                 deadline: now + options.get_open_timeout(),
@@ -120,7 +120,7 @@ impl Handle {
         lease: LeaseId,
     ) {
         let Phase::Active { assignment, channel } = &mut self.phase else { return };
-        if !self.membership.observe_term(group, term) || assignment.lease == lease {
+        if !self.known_group.observe_term(group, term) || assignment.lease == lease {
             return;
         }
         assignment.lease = lease;

@@ -30,7 +30,7 @@ use bytes::Bytes;
 pub use calls::CallKind;
 use calls::Calls;
 use channel::{Channel, OpenChannel};
-use group::Membership;
+use group::KnownGroup;
 pub use holds::{TokenConflict, TokenValidity};
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RESULT_BYTES};
 use leasehold_protocol::{
@@ -110,7 +110,7 @@ pub(crate) struct Handle {
     admission: Admission,
     phase: Phase,
     slot: SlotHolder,
-    membership: Membership,
+    known_group: KnownGroup,
     calls: Calls,
     startup: Startup,
     requests: Requests,
@@ -182,7 +182,7 @@ impl Handle {
             && self.slot.is_writer()
             && result.is_none()
             && byte_count <= MAX_OPERATION_BYTES
-            && self.outcomes.pipeline.has_ample_room(byte_count);
+            && self.outcomes.pipeline.has_capacity(byte_count);
         if !is_ordinary {
             // A refusal can request a checkpoint.
             self.admit_transaction(byte_count, result)
@@ -281,11 +281,11 @@ impl Handle {
     }
 
     pub fn get_standby(&self) -> Option<&str> {
-        self.membership.get_standby()
+        self.known_group.get_standby()
     }
 
     pub fn is_member(&self, group: GroupId) -> bool {
-        self.membership.is_member(group)
+        self.known_group.is_member(group)
     }
 
     pub fn get_connection_state(&self) -> ConnectionState {

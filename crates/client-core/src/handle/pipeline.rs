@@ -136,7 +136,7 @@ impl Pipeline {
 
     /// Returns whether a transaction of `byte_count` bytes needs no call of `reserve_room`.
     #[inline]
-    pub fn has_ample_room(&self, byte_count: usize) -> bool {
+    pub fn has_capacity(&self, byte_count: usize) -> bool {
         let cost = byte_count + self.overhead_bytes;
         !self.has_finish && self.get_buffered_bytes() + cost <= self.limit_bytes / 2
     }

@@ -18,7 +18,7 @@ pub(super) struct SlotHolder {
 }
 
 /// How a grant relates to the handle's earlier channels on the same delegation.
-pub(super) enum Tenure {
+pub(super) enum EpochRelation {
     First,
     Continued,
     /// Another holder had the slot in between.
@@ -70,14 +70,14 @@ impl SlotHolder {
         self.attempt -= 1;
     }
 
-    pub fn accept_grant(&mut self, grant: &SlotGrant) -> Tenure {
+    pub fn accept_grant(&mut self, grant: &SlotGrant) -> EpochRelation {
         match self.epoch {
             None => {
                 (self.epoch, self.rank) = (Some(grant.epoch), Some(grant.rank));
-                Tenure::First
+                EpochRelation::First
             }
-            Some(epoch) if epoch == grant.epoch => Tenure::Continued,
-            Some(_) => Tenure::Interrupted,
+            Some(epoch) if epoch == grant.epoch => EpochRelation::Continued,
+            Some(_) => EpochRelation::Interrupted,
         }
     }
 

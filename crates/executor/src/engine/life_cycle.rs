@@ -130,7 +130,7 @@ impl Engine {
         let key = served.and_then(|it| Some((it.owner, it.terms.program?.into())));
         let _module = key.map(|key| self.programs.modules.acquire_module(key));
         let delegation = self.remove_delegation(number, reason)?;
-        let member = delegation.membership?.member;
+        let member = delegation.gate_member?.member;
         Some((
             member,
             ReplicaMember::new(delegation.into_member_state(now), &mut self.programs.modules, now),
@@ -148,7 +148,7 @@ impl Engine {
         let index = self.delegations.find_index(number)?;
         self.channels.close_delegation(&mut self.delegations, index, reason);
         let delegation = self.delegations.remove(index);
-        if let Some(membership) = delegation.membership {
+        if let Some(membership) = delegation.gate_member {
             self.standby.groups.remove_member(&mut self.channels, membership);
         }
         self.programs.remove_match(index);

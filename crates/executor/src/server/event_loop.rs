@@ -264,7 +264,7 @@ impl EventLoop {
                     return;
                 }
             };
-            if let Some(permit_id) = self.limiter.make_room(address.ip()) {
+            if let Some(permit_id) = self.limiter.evict_connection(address.ip()) {
                 self.remove_client(self.permit_clients[&permit_id]);
             }
             let Some(permit) = self.limiter.acquire_permit(address.ip()) else {

@@ -18,7 +18,7 @@ use super::connection::{
     Channel, ChannelAddress, ConnectionId, MessageKind, Overflow, prefetch_subscribers,
 };
 use super::connections::{Connections, Priority};
-use super::gate::{Gate, GateIndex, Gates, Membership};
+use super::gate::{Gate, GateIndex, GateMember, Gates};
 use super::tokens::Tokens;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
@@ -134,7 +134,7 @@ impl Channels {
     /// Passes an entry of the delegation's log to its standby. It must precede the entry's outputs.
     #[inline(always)]
     pub fn replicate_entry(&mut self, delegation: &Delegation, entry: LogEntry<'_>) {
-        if let Some(Membership { gate, member }) = delegation.membership {
+        if let Some(GateMember { gate, member }) = delegation.gate_member {
             self.gates[gate.into()].append_record(member, &StreamRecord::Entry { member, entry });
         }
     }
@@ -142,8 +142,8 @@ impl Channels {
     /// Passes the position of the delegation's timer to its standby.
     #[inline]
     pub fn replicate_timer(&mut self, delegation: &Delegation, now: Time) {
-        if let Some((Membership { gate, member }, timer)) =
-            delegation.membership.zip(delegation.timer)
+        if let Some((GateMember { gate, member }, timer)) =
+            delegation.gate_member.zip(delegation.timer)
         {
             self.gates[gate.into()].append_record(
                 member,

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::connection::{ChannelAddress, MessageKind};
 use super::message_queue::MessageQueue;
 use super::stream_buffer::{StreamBuffer, StreamId};
-pub(in crate::engine) use crate::engine::state::ids::{GateIndex, Membership};
+pub(in crate::engine) use crate::engine::state::ids::{GateIndex, GateMember};
 
 pub(in crate::engine) type Gates = Slab<Gate>;
 /// Numbers the entries and outputs between two writes to a group's streams.

@@ -30,7 +30,7 @@ const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
 /// A voter lags if it is more than this far behind a height that another had reported earlier.
 const MAX_LAG_BLOCKS: u64 = 2;
 /// A working follower stays the route until the leader's link has been prompt for this long.
-const PROBATION_TIME: Duration = Duration::from_secs(10);
+const AVOIDANCE_TIME: Duration = Duration::from_secs(10);
 /// After a transfer timed out, all links use small packets for this long, because the path may drop
 /// larger ones silently.
 const SMALL_PACKET_TIME: Duration = Duration::from_secs(60);
@@ -71,7 +71,7 @@ struct Link {
     connect_timeout_count: u32,
     is_lagging: bool,
     /// The link was slow or silent while the feed worked.
-    probation_until: Time,
+    avoid_until: Time,
     /// An upload timed out, so other voters are preferred until this time. A status cannot show that
     /// the path has recovered, because it may drop only large packets.
     upload_retry_at: Time,
@@ -369,7 +369,7 @@ impl Voters {
             match link.pending_since {
                 Some(since) if now < self.grace_until.max(since + self.get_timeout(&link)) => {}
                 Some(_) => {
-                    self.start_probation(node, now);
+                    self.avoid_voter(node, now);
                     let link = &mut self.links[usize::from(node)];
                     let (count, max_count) = match link.nonce {
                         Some(_) => (&mut link.timeout_count, MAX_TIMEOUT_DOUBLINGS),
@@ -396,9 +396,9 @@ impl Voters {
     }
 
     /// Without a working feed, the fault may be this executor's or the whole ledger's.
-    fn start_probation(&mut self, node: NodeIndex, now: Time) {
+    fn avoid_voter(&mut self, node: NodeIndex, now: Time) {
         if self.find_live_source(now).is_some() {
-            self.links[usize::from(node)].probation_until = now + PROBATION_TIME;
+            self.links[usize::from(node)].avoid_until = now + AVOIDANCE_TIME;
         }
     }
 
@@ -407,7 +407,7 @@ impl Voters {
         if let Some(source) =
             self.find_live_source(now).filter(|_| self.uplink.has_late_bulk_data(now))
         {
-            self.links[usize::from(source)].upload_retry_at = now + PROBATION_TIME;
+            self.links[usize::from(source)].upload_retry_at = now + AVOIDANCE_TIME;
             self.start_small_packets(now);
         }
     }
@@ -451,7 +451,7 @@ impl Voters {
         *link = Link {
             timeout_count: link.timeout_count,
             connect_timeout_count: link.connect_timeout_count,
-            probation_until: link.probation_until,
+            avoid_until: link.avoid_until,
             upload_retry_at: link.upload_retry_at,
             ..Link::default()
         };
@@ -474,7 +474,7 @@ impl Voters {
             let has_working_follower = self.find_live_source(now).is_some_and(|source| {
                 source != node && !self.is_faulty(source, request_time) && !self.is_renewal_overdue
             });
-            let prefers_follower = now < link.probation_until || self.uplink.has_slow_upload();
+            let prefers_follower = now < link.avoid_until || self.uplink.has_slow_upload();
             if status.term == self.term && prefers_follower && has_working_follower {
                 return false;
             }
@@ -506,7 +506,7 @@ impl Voters {
         link.round_trip = Some(round_trip);
         self.min_round_trip = self.links.iter().filter_map(|link| link.round_trip).min();
         if now - request_time > round_trip + BLOCK_TIME {
-            self.start_probation(node, now);
+            self.avoid_voter(node, now);
         }
         request_time
     }

@@ -13,7 +13,7 @@ use super::stream::{Phase, Stream, StreamConnections};
 use super::switch::SwitchPlan;
 use super::writer_probe::WriterProbe;
 use crate::engine::clients::channels::Channels;
-use crate::engine::clients::gate::{Gate, GateIndex, Membership};
+use crate::engine::clients::gate::{Gate, GateIndex, GateMember};
 use crate::engine::state::delegations::DelegationIndex;
 
 /// The state that one call copies, which takes about 0.1 ms.
@@ -111,7 +111,7 @@ impl Group {
 
     pub fn add_member(&mut self, context: &mut StandbyContext<'_>, index: DelegationIndex) {
         let member = self.members.insert(index) as MemberIndex;
-        context.delegations[index].membership = Some(Membership { gate: self.gate, member });
+        context.delegations[index].gate_member = Some(GateMember { gate: self.gate, member });
         let gate = self.get_gate(context.channels);
         if gate.is_copied(member) {
             let state = &encode_value(&context.delegations[index].to_member_state(context.now));

@@ -14,7 +14,7 @@ use super::stream::{Phase, Stream, StreamAction, StreamConnections};
 use super::switch::Switches;
 use super::{StandbyContext, StreamId};
 use crate::engine::clients::channels::Channels;
-use crate::engine::clients::gate::{GateIndex, Membership};
+use crate::engine::clients::gate::{GateIndex, GateMember};
 use crate::engine::state::delegations::DelegationIndex;
 
 /// Limits how often a group moves between two executors that both seem unreachable to its writers.
@@ -138,7 +138,7 @@ impl Groups {
     pub fn remove_member(
         &mut self,
         channels: &mut Channels,
-        Membership { gate, member }: Membership,
+        GateMember { gate, member }: GateMember,
     ) {
         if let Some(group) = self.groups.get_mut(&channels.gates[gate.into()].group) {
             group.remove_member(channels, member);

@@ -23,7 +23,7 @@ use super::groups::Groups;
 use super::monitor::LedgerPing;
 use super::stream::{Phase, Stream};
 use super::{MAX_SETUP_TIMEOUT_PERIODS, Standby, StandbyContext};
-use crate::engine::clients::gate::{GateIndex, Membership};
+use crate::engine::clients::gate::{GateIndex, GateMember};
 use crate::engine::state::delegations::DelegationIndex;
 
 /// One group switches at a time, so that its clients' opens wait for no others. The next one starts
@@ -127,7 +127,7 @@ impl Switches {
             return false;
         };
         group.members[member as usize] = index;
-        delegation.membership = Some(Membership { gate: group.gate, member });
+        delegation.gate_member = Some(GateMember { gate: group.gate, member });
         true
     }
 }

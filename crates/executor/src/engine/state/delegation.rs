@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::capacity::{Usage, count_credit_charge};
 use super::committed::CommittedState;
-use super::ids::{ChannelAddress, GateIndex, Membership};
+use super::ids::{ChannelAddress, GateIndex, GateMember};
 use super::prefetch::prefetch_record_pages;
 use super::timer::{LedgerClock, Timer};
 use crate::engine::programs::CodeKey;
@@ -42,7 +42,7 @@ pub(in crate::engine) struct Delegation {
     /// Stands for its load: the size of its transactions, halved at each checkpoint.
     pub recent_work: u64,
     /// `None` unless the delegation asked for a standby.
-    pub membership: Option<Membership>,
+    pub gate_member: Option<GateMember>,
     /// A subset of `channels`.
     pub subscribers: Vec<ChannelAddress>,
     pub committed: CommittedState,
@@ -82,7 +82,7 @@ impl Delegation {
             committed,
             changes: ChangeMeter { snapshot_bytes: value_bytes, ..ChangeMeter::default() },
             recent_work: 0,
-            membership: None,
+            gate_member: None,
             subscribers: Vec::new(),
             channels: SmallVec::new(),
             assignment,
@@ -133,7 +133,7 @@ impl Delegation {
     }
 
     pub fn get_gate(&self) -> Option<GateIndex> {
-        self.membership.map(|membership| membership.gate)
+        self.gate_member.map(|membership| membership.gate)
     }
 
     #[inline]

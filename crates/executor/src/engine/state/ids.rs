@@ -17,7 +17,7 @@ pub(in crate::engine) struct ChannelAddress {
 
 /// Where a delegation's log goes.
 #[derive(Clone, Copy)]
-pub(in crate::engine) struct Membership {
+pub(in crate::engine) struct GateMember {
     pub gate: GateIndex,
     pub member: MemberIndex,
 }
