@@ -53,7 +53,7 @@ Only its successor records a block's result, so after every stop of all voters o
 
 | Option | Result |
 |---|---|
-| Sync the agreed hash before publishing | Closes the gap. Built later, on three voters: see [bug 96](bug-96-result-precedes-its-hash.md). |
+| Sync the agreed hash before publishing | Closes the gap. Built later, on three voters: see [bug 96](bugs/bug-96-result-precedes-its-hash.md). |
 | Sync it just after publishing, on another thread | Chosen first. The gap shrinks from a block to one sync. A replay with another result is a divergence, so the node reports no digest. |
 
 Its test kills all voters after a block, and injects the same divergence into that block's replay on each. Without the record the chain continued on the wrong state.

@@ -6,12 +6,12 @@ Each bug's file has the cost that its fix has under faults. This page has the li
 
 | Bug | `310bec8` promised | Now |
 |---|---|---|
-| [56](bug-56-lagging-voter-never-catches-up.md) | 50 GiB of disk at the default state limit | 66 GiB: the leader's log may grow by a snapshot's size while a peer catches up. |
-| [62](bug-62-congestion-reverts-matches.md) | A standby as soon as an executor registers | Its copy waits while a checkpoint with a deadline competes for the link. |
-| [72](bug-72-call-within-fuel.md), [218](bug-218-long-call-at-default-limits.md) | Only fuel, memory and stack limit a call, so it has one result on every executor. | Above 1 million fuel a call also traps after 2 s, without an effect. Whether it does depends on the host. |
-| [181](bug-181-payments-ignore-state-limit.md) | About 8,000 payments per block | Proportionally fewer below a `max_state_bytes` of 11 GiB, and at least 1,024 |
-| [206](bug-206-standby-beyond-250-ms.md) | A promotion after 250 ms to 1 s of silence | Up to one round trip later, just after an attachment or a switch |
-| [215](bug-215-grant-never-loads.md) | An executor revokes only a reported delegation. | It also revokes one that it cannot load. |
+| [56](bugs/bug-56-lagging-voter-never-catches-up.md) | 50 GiB of disk at the default state limit | 66 GiB: the leader's log may grow by a snapshot's size while a peer catches up. |
+| [62](bugs/bug-62-congestion-reverts-matches.md) | A standby as soon as an executor registers | Its copy waits while a checkpoint with a deadline competes for the link. |
+| [72](bugs/bug-72-call-within-fuel.md), [218](bugs/bug-218-long-call-at-default-limits.md) | Only fuel, memory and stack limit a call, so it has one result on every executor. | Above 1 million fuel a call also traps after 2 s, without an effect. Whether it does depends on the host. |
+| [181](bugs/bug-181-payments-ignore-state-limit.md) | About 8,000 payments per block | Proportionally fewer below a `max_state_bytes` of 11 GiB, and at least 1,024 |
+| [206](bugs/bug-206-standby-beyond-250-ms.md) | A promotion after 250 ms to 1 s of silence | Up to one round trip later, just after an attachment or a switch |
+| [215](bugs/bug-215-grant-never-loads.md) | An executor revokes only a reported delegation. | It also revokes one that it cannot load. |
 
 ## Method
 

@@ -7,7 +7,7 @@ All ran on one 32-core machine beside other work, at load averages of 10 to 130.
 |---|---|---|
 | `faults/`: `quick`, `unusual-matches`, `all-voters`, `congestion`, `executors`, `followers`, `leader`, `random-standbys`, `random`, with `--share-cores` | `f4c10b3` | Pass |
 | `faults/`: `election`, `outage`, `rolling-restart`, the three `recovery-*` and the five `failover-*` | `74aae873` | Ten pass. `failover-one-way` is invalid because its generator was late, and misses only its limit for acks. |
-| Simulator, 14,000 seeds from 1000000 | `1cdb9f88` | 4 fail: bugs 280 and 281, and two [false alarms](bug-105-simulator-excuses-too-much.md#false-alarms) |
+| Simulator, 14,000 seeds from 1000000 | `1cdb9f88` | 4 fail: bugs 280 and 281, and two [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms) |
 | Simulator, 16,000 seeds from 1100000 | `dd2522a3` | 5 fail: three false alarms, the cost of bug 285, and a [lead](open-work.md#leads) |
 | Simulator, 4,000 seeds from 1200000 | `b4c64390` | Pass |
 | Injected bugs, with 300 seeds each | `1cdb9f88` | All 87 are detected, 22 of them only by scripted tests. The controls pass. |
@@ -16,5 +16,5 @@ All ran on one 32-core machine beside other work, at load averages of 10 to 130.
 | The independent tests' original 174 scripts | `dd2522a3` | 164 pass, and five show bugs 42, 62, 68, 95 and 98. The other five no longer fit the product, and their replacements in `tests/cases` pass. |
 | Upgrade from `310bec8` under load, from crashed directories, and from backups: seven variants | `dd2522a3` | Nothing committed is lost |
 | `scripts/test-full-size`, except `utilization` | `74aae873` | All 3 pass |
-| Its 4 `utilization` tests, which need idle cores | `74aae873`, `b4c64390` | All fail at a load average near 30. Near 12, two pass, one passes one of two runs, and one fails both ([bug 287](bug-287-admitted-matches-miss-ticks.md)). |
+| Its 4 `utilization` tests, which need idle cores | `74aae873`, `b4c64390` | All fail at a load average near 30. Near 12, two pass, one passes one of two runs, and one fails both ([bug 287](bugs/bug-287-admitted-matches-miss-ticks.md)). |
 | The README's demo in a fresh clone | `b4c64390` | Pass |

@@ -1,6 +1,6 @@
 # Open work
 
-What is known to be wrong, weak or untested. Delete an item with its fix. The README has the [known issues](../README.md#known-issues).
+What is known to be wrong, weak or untested. Delete an item with its fix. The manual has the [known issues](../docs/known-issues.md).
 
 ## Defects and limits
 
@@ -52,8 +52,8 @@ Read or seen once, without a case.
 
 ## Checks that are weaker than they should be
 
-- The simulator has [exemptions](bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
-- Its checker has [false alarms](bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
+- The simulator has [exemptions](bugs/bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
+- Its checker has [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
 - CI ignores the result of each case that `tests/cases/expected-failures.txt` marks as intermittent, also for fixed bugs.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.

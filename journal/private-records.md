@@ -50,4 +50,4 @@ The check of `readable` used the keys at the handle's last open. It now uses the
 Requiring that each owned prefix be wholly private or wholly readable would also cover keys that transactions create, but would refuse every match that owns one prefix with a private part inside it.
 
 The handles of one client now share their tokens and additions. Only the executor sees the keys of other clients and of programs. It could refuse the token at each open, but a key that appears during
-the match would then lock a player out at the next reload or failover, and the key would still be public. So those cases [remain open](bug-42-hidden-key-is-public.md).
+the match would then lock a player out at the next reload or failover, and the key would still be public. So those cases [remain open](bugs/bug-42-hidden-key-is-public.md).

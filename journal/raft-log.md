@@ -67,7 +67,7 @@ looks the same, and three false marks would keep the ledger down. So one flipped
 | A marker record in the log after each sync | A damaged length hides the record boundaries, and a search could match a client's value. |
 | A separate file, `sync-mark`, names the last synced record | Chosen. The log's format is unchanged, and older builds ignore the file. |
 
-The file is overwritten and synced after each sync of the log. [Bug 111](bug-111-stale-sync-mark-hides-corruption.md) has the rules, and what replaces it on a slow disk.
+The file is overwritten and synced after each sync of the log. [Bug 111](bugs/bug-111-stale-sync-mark-hides-corruption.md) has the rules, and what replaces it on a slow disk.
 The bytes that are cut stay in `cut-tail`.
 
 ## Measured

@@ -440,4 +440,4 @@ All 84 patches compiled. 76 ran on `f4c10b3`, and 8 that only a scripted test de
 | Not detected | `no-leader-change`, `slot-epochs-ignored`, `switch-replica-replaced` |
 
 Those three now fail `keeps_applying_across_an_election`, `counts_no_transaction_of_a_later_holder_as_its_own` and `keeps_its_replica_for_a_switch_that_its_feed_shows_late`.
-On `be0bbfd`, with the [narrower exemptions](bug-105-simulator-excuses-too-much.md), the simulator detected the three new patches, and the 8 earlier ones that were run again.
+On `be0bbfd`, with the [narrower exemptions](bugs/bug-105-simulator-excuses-too-much.md), the simulator detected the three new patches, and the 8 earlier ones that were run again.

@@ -1,7 +1,7 @@
 //! Finds the leases whose TTL has passed in time, although slow blocks have not reached its height.
 //!
 //! Invariant: a reported lease's last renewal was published at least a TTL ago on this node's clock,
-//! so its executor's self-fence has passed. See `journal/bug-61-slow-disks-delay-revert.md`.
+//! so its executor's self-fence has passed. See `journal/bugs/bug-61-slow-disks-delay-revert.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
