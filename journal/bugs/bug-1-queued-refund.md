@@ -5,4 +5,4 @@
 - **Cause.** The outcome frees a prefix while the refunds are queued. An absent source then has no holder, so nothing ran the refund before the next lock.
 - **Fix.** From block version 5, `run_refunds` drops each refund whose source its row does not hold. Such a source was absent at the outcome, so the refund is 0.
 - **Cost.** One lookup per refund. Balances that the bug has already changed stay as they are.
-- **Tests.** `queued_refund_does_not_debit_the_next_match_under_its_prefix`; the case `economy/queued-refund-debits-locked-record`. `random_economy.rs` checks totals, locks and versions in random histories.
+- **Tests.** `queued_refund_does_not_debit_the_next_match_under_its_prefix`; the case `payments/queued-refund-debits-locked-record`. `random_economy.rs` checks totals, locks and versions in random histories.

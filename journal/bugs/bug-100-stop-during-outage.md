@@ -10,4 +10,4 @@ so the ledger later placed matches on a lease that nobody served.
 **Cost.** `systemctl stop` of any executor, also an idle one, now lasts as long as the outage, and for ever if the process hangs.
 A second signal or `manage kill` ends it. A host's shutdown still kills it at systemd's own limit, by default after 30 minutes.
 
-**Tests.** `ends_an_idle_drain_only_once_the_ledger_knows_of_it` in `crates/executor`, and `operator/stop-timeout-kills-drain`.
+**Tests.** `ends_an_idle_drain_only_once_the_ledger_knows_of_it` in `crates/executor`, and `deployment/stop-timeout-kills-drain`.

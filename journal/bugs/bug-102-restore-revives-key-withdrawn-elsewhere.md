@@ -5,4 +5,4 @@
 - **Cause.** Only commands with the deployment's own profile left a record.
 - **Fix.** Each ledger node keeps its chain's principals in `last-principals.toml`, and `manage kill` and `stop` copy those files. `restore` treats the latest as it treats the backup: a right that it lacks needs a later recorded grant. Asking the running ledger would fail in the outages that need a restore, and reading a node's log would fail on the corrupt ones.
 - **Not covered.** If every node that had the withdrawal is lost, no record of it exists. A node writes the file a few milliseconds after it publishes the block.
-- **Tests.** `restores_nothing_that_was_withdrawn_after_the_backup`; the case `known/restore-revives-key-withdrawn-elsewhere`.
+- **Tests.** `restores_nothing_that_was_withdrawn_after_the_backup`; the case `backups/restore-revives-key-withdrawn-elsewhere`.

@@ -22,4 +22,4 @@ one needless change of a standby and a protected fraction of 0.9948. That is pro
 | 100,000 seeds | 1 to 2 hours | 1.1 to 2.1 core-seconds each |
 
 **Tests.** The case `checks/release-run-is-not-recorded` is expected to fail until `long-runs.md` has the summary of a run in which every part passed.
-`history/lossy-congestion-removes-standbys` shows the needless standby changes.
+`standbys/lossy-congestion-removes-standbys` shows the needless standby changes.

@@ -5,4 +5,4 @@
 - **Cause.** `Storage::open` trusted what it replayed from the page cache, and its sync found no dirty page.
 - **Fix.** Before the replay, it writes the last segment again from the sync mark on, and syncs it. Evicting the pages instead is only advice to the kernel. Earlier segments and snapshots need nothing: they are used only after a sync that succeeded.
 - **Cost.** One more sync per start. Without a mark, the start rewrites the whole segment, about 64 MiB at most.
-- **Tests.** `start_rewrites_the_records_whose_sync_may_have_failed`, and on real ext4 the case `consensus/failed-sync-is-trusted-after-restart`.
+- **Tests.** `start_rewrites_the_records_whose_sync_may_have_failed`, and on real ext4 the case `storage/failed-sync-is-trusted-after-restart`.

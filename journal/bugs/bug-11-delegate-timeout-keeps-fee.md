@@ -6,4 +6,4 @@
 
 **Fix.** It waits for the lease's TTL plus 5 blocks, so such a call returns up to 8 s after its timeout. A revoke would be no faster, and could end a healthy match of the same name. A match whose executor lives stays active, and the call reports `outcome_unknown`.
 
-**Tests.** `economy/delegate-timeout-keeps-fee`.
+**Tests.** `payments/delegate-timeout-keeps-fee`.

@@ -6,7 +6,7 @@
 - **Fix.** The mark is synced after each sync of the log, before the acknowledgement. A log that ends before the end of the marked record keeps its valid prefix, and counts as lost until the node has recovered.
 - **Rejected.** Comparing the log with `published-digest`. A voter publishes what three others have synced, so two intact voters could count as lost after a power loss, and one empty disk would then stop the chain.
 - **Cost.** A second sync per write.
-- **Tests.** `log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered`, `acknowledges_no_write_unless_the_mark_is_synced`, and the case `consensus/stale-sync-mark-hides-corruption`.
+- **Tests.** `log_that_ends_before_the_sync_mark_has_lost_data_until_the_node_has_recovered`, `acknowledges_no_write_unless_the_mark_is_synced`, and the case `storage/stale-sync-mark-hides-corruption`.
 
 ## Slow disks
 
@@ -19,7 +19,7 @@ the same loss remained within one sync of a power loss. A corrupt mark, and a fa
 - **Rejected.** A mark that is synced in parallel, without the data: a power loss can store three such marks and no entry, which looks like three corrupt entries, so the ledger would stay down. Counting every torn tail as a loss has the same effect.
 - **Cost.** A slow disk writes each byte twice, and has a file of 4 MiB. Its first two slow writes after a start, and those above 3.8 MB, take two syncs in turn.
 - **Assumes** that a power loss does not tear a sector of 512 bytes. If it does, that voter counts as lost, and no data is.
-- **Tests.** `storage/tests/slow_disk.rs`, `invalid_record_is_a_loss_if_the_sync_mark_is_corrupt_too`, and the cases `consensus/slow-mark-sync-hides-corruption` and `consensus/slow-disks-hide-corruption`.
+- **Tests.** `storage/tests/slow_disk.rs`, `invalid_record_is_a_loss_if_the_sync_mark_is_corrupt_too`, and the cases `storage/slow-mark-sync-hides-corruption` and `storage/slow-disks-hide-corruption`.
 
 ## A partly copied log counted as intact
 

@@ -5,4 +5,4 @@
 - **Cause.** Only `Opened` repairs a mirror. crates/client-core/src/handle/outcomes.rs:170 (`end_delegation`) overwrites `seen_sequence` with the final sequence, and emits neither `UpdatesDropped` nor a state. Note that client-ffi/src/handle.rs turns `UpdatesDropped` into a read with no notice, and TypeScript's `state_replaced` emits no event.
 - **Fix.** `UpdatesDropped` follows `Ended` unless the subscriber got the end on an open channel after the last sequence, or a rollback or a successor gives it a state. C and TypeScript report it as `updates_dropped`, and TypeScript also reports `state_replaced`. The final state itself cannot be delivered: the ledger keeps no checkpoint of a finished delegation, and its records may have changed since.
 - **Cost.** An addition of keys has no sequence, so a subscriber without a connection gets the notice even if it missed nothing.
-- **Tests.** `client-core/tests/core/subscribers.rs`, and the case `clients/subscriber-misses-final-state`.
+- **Tests.** `client-core/tests/core/subscribers.rs`, and the case `handles/subscriber-misses-final-state`.

@@ -4,4 +4,4 @@
 - **Symptom.** Backup; withdraw game's key; rename the application in hosts.toml, `init`, undo that, `init`; run none of the printed commands. The live chain still refuses the key. After a restore it writes, and `restore` says nothing about it.
 - **Cause.** deployment/src/principals.rs:104 logs the host list's difference, with the key in the file, as if it had run; principal_log.rs `apply_edits` lets that unconfirmed grant undo the withdrawal.
 - **Fix.** Version 3 of the log marks the edits of `init` as planned. A right that a command withdrew stays out until the ledger confirms a grant. Older logs cannot tell the two kinds of withdrawal apart, so theirs all count as commands; `restore` prints what it leaves out.
-- **Test.** The case `operator/init-overrides-recorded-withdrawal`. Also `restores_nothing_that_was_withdrawn_after_the_backup`.
+- **Test.** The case `access/init-overrides-recorded-withdrawal`. Also `restores_nothing_that_was_withdrawn_after_the_backup`.

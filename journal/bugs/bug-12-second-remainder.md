@@ -5,4 +5,4 @@
 - **Cause.** `pay_credit` resolved its target once.
 - **Fix.** From block version 5, it follows up to 8 remainders, since they can form a cycle. A credit that stops there is held, and continues at that delegation's outcome.
 - **Cost.** Up to 8 prefix lookups per credit.
-- **Tests.** `remainders.rs`; the case `economy/credit-skips-second-remainder`.
+- **Tests.** `remainders.rs`; the case `payments/credit-skips-second-remainder`.

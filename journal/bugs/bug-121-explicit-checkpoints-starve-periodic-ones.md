@@ -5,4 +5,4 @@
 - **Cause.** The leader grants the urgent and periodic shares as one number (`ledger-core/src/builder/write_credits.rs:59`), and the executor spends all of it by urgency first (`Candidate`, `executor/src/engine/state/schedule.rs:116`; `run_slice` in `checkpoints/checkpointer.rs`).
 - **Fix.** The schedule counts what periodic checkpoints lack of 30% of the credit. It spends that on the oldest, which it then reports and ranks as urgent, so a large one also gets its writes at once.
 - **Cost.** While periodic checkpoints are overdue, explicit, moved and final ones get 70% of the credit. Revoked ones are not limited.
-- **Tests.** `keeps_a_share_for_periodic_checkpoints_beside_explicit_ones`; the case `executor/explicit-checkpoints-starve-periodic-ones`.
+- **Tests.** `keeps_a_share_for_periodic_checkpoints_beside_explicit_ones`; the case `checkpoints/explicit-checkpoints-starve-periodic-ones`.

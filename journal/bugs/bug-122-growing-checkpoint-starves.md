@@ -5,4 +5,4 @@
 - **Cause.** Demand is the size at the last attempt (`set_cost`, `executor/src/engine/checkpoints/checkpointer.rs:384`; `min_write_count`, `state/schedule.rs:387`). The credit covers exactly that, the checkpoint has grown by then, and it is dropped (`checkpointer.rs:388`), in every block.
 - **Fix.** After a checkpoint has exceeded its credit, its estimate gains twice its growth since the previous attempt.
 - **Cost.** The unused part of that margin is lost to other executors, once per checkpoint.
-- **Tests.** `commits_a_growing_checkpoint_with_the_credit_that_it_asks_for`; the case `executor/growing-checkpoint-starves`.
+- **Tests.** `commits_a_growing_checkpoint_with_the_credit_that_it_asks_for`; the case `checkpoints/growing-checkpoint-starves`.

@@ -5,4 +5,4 @@
 - **Cause.** The loop waited after each node. A voter sends only on connections that it opens, so the new one gets no answers until all four know its name.
 - **Fix.** If a read fails, the procedure installs all voters before it waits for any node. A needless run of that step restarts them together, which reverts nothing.
 - **Rejected.** Answering on an incoming connection. The procedure must update every configuration anyway.
-- **Tests.** `cli/tests/operations/voter_rename.rs`, which runs the guide's commands against a model of the outage, and the case `operator/renamed-voter-never-ends-outage`, which runs them on real nodes.
+- **Tests.** `cli/tests/operations/voter_rename.rs`, which runs the guide's commands against a model of the outage, and the case `deployment/renamed-voter-never-ends-outage`, which runs them on real nodes.

@@ -5,4 +5,4 @@
 - **Cause (read).** The client assumes 16 KiB/s (crates/client-core/src/ledger/submissions.rs:30, MIN_UPLOAD_BYTES_PER_S). Its probe waits behind the upload, so `check_connections` (ledger/mod.rs) drops the connection after 3 s + 7 s, and the upload restarts from its first byte each time.
 - **Fix.** While a frame is arriving, the node sends `Received` at most every 200 ms. The client counts that as progress, for the connection and for the request's timeout. A lower assumed rate would instead have delayed every failover during a large write.
 - **Cost.** An upload of over 10 s still expires once, and is repeated with the long validity.
-- **Tests.** `keeps_a_transaction_whose_upload_the_leader_reports` in `client-core/tests/core/slow_links.rs`, and the case `clients/write-never-completes-on-slow-uplink`.
+- **Tests.** `keeps_a_transaction_whose_upload_the_leader_reports` in `client-core/tests/core/slow_links.rs`, and the case `connections/write-never-completes-on-slow-uplink`.

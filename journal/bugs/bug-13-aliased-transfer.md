@@ -5,4 +5,4 @@
 - **Cause.** The check compared record IDs, and a preamble can give one record several.
 - **Fix.** It compares the resolved indexes.
 - **Cost.** None.
-- **Tests.** `transfer_between_two_ids_of_one_record_may_not_overlap`; the case `data/aliased-transfer-overlaps`.
+- **Tests.** `transfer_between_two_ids_of_one_record_may_not_overlap`; the case `payments/aliased-transfer-overlaps`.

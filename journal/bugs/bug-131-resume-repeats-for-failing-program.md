@@ -6,5 +6,5 @@
 
 **Fix.** A resume records that the handle has followed a successor since its request. If that successor's program fails, the resume ends with `outcome_unknown` and the program's error. It still continues after a successor's revert, until its timeout.
 
-**Tests.** `starts_one_successor_for_a_program_that_fails_before_each_snapshot` in `client-core/tests/core/calls.rs`, and the case `clients/resume-repeats-for-failing-program`.
+**Tests.** `starts_one_successor_for_a_program_that_fails_before_each_snapshot` in `client-core/tests/core/calls.rs`, and the case `programs/resume-repeats-for-failing-program`.
 The simulator again checks the state of each resume as it does a read: its freshness, its server, and its agreement with the updates.

@@ -9,4 +9,4 @@ A cancelled revoke whose request may still take effect suppresses the automatic 
 
 **What failed.** At first a resume completed while a cancelled revoke was in flight. The test below found that, and the resume now waits.
 
-**Tests.** `client-core/tests/core/calls.rs` has the timeout as a ninth step of its interleavings; the case `clients/timed-out-call-acts-on-successor`.
+**Tests.** `client-core/tests/core/calls.rs` has the timeout as a ninth step of its interleavings; the case `handles/timed-out-call-acts-on-successor`.

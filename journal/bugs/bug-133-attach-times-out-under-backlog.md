@@ -8,4 +8,4 @@
 
 **Remains.** A fence waits for a checkpoint of its delegation that is already uploading.
 
-**Tests.** `commits_a_fence_without_the_transactions_that_wait_for_credit`; the cases `clients/attach-times-out-under-backlog` and `clients/fenced-holder-writes-on-successor`.
+**Tests.** `commits_a_fence_without_the_transactions_that_wait_for_credit`; the cases `connections/attach-times-out-under-backlog` and `handles/fenced-holder-writes-on-successor`.

@@ -5,4 +5,4 @@
 - **Cause.** `run_refunds` chained only the refunds of uncovered additions. A refund to a temporary record was redirected to its remainder when it was declared, so a temporary stack lost the 10 to the remainder's target.
 - **Fix.** From block version 5, what any refund returns to a key first covers the shortfall of that key's own refunds. Remainders are followed afterwards.
 - **Cost.** A refund to a temporary record that an earlier release declared has lost its named target, and is not chained.
-- **Tests.** `outcome_refunds_fees_that_were_paid_from_each_other`; the case `economy/abandonment-refunds-part-of-chained-fee`.
+- **Tests.** `outcome_refunds_fees_that_were_paid_from_each_other`; the case `payments/abandonment-refunds-part-of-chained-fee`.

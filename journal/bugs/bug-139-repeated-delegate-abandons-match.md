@@ -5,4 +5,4 @@
 - **Cause.** A regression of the fix of bug 11, which abandoned after every timeout.
 - **Fix.** Only the call that created the delegation abandons it.
 - **Not covered.** A repetition whose first attempt paid the fee leaves the refund to the end of the 10 minutes in which the name is resumable.
-- **Tests.** The case `clients/repeated-delegate-abandons-replaying-match`.
+- **Tests.** The case `handles/repeated-delegate-abandons-replaying-match`.

@@ -4,4 +4,4 @@
 - **Symptom.** At 25 writes/s and with 200 unpaid matches, it exited with `too_large`.
 - **Cause.** It put up to 1,000 outcomes into one transaction, whatever the chain's budget.
 - **Fix.** It halves the batch after `TooLarge`.
-- **Tests.** The case `clients/payout-service-exits-on-large-backlog`.
+- **Tests.** The case `outcomes/payout-service-exits-on-large-backlog`.

@@ -5,4 +5,4 @@
 - **Cause.** Only a wrong checksum caused a quarantine.
 - **Fix.** That of bug 57: every unusable snapshot is set aside and fetched again.
 - **Not covered.** Until it restarts, a node with a memory error in an unmodified record serves that record.
-- **Tests.** The case `operator/memory-error-in-snapshot-stops-voter`.
+- **Tests.** The case `storage/memory-error-in-snapshot-stops-voter`.

@@ -4,4 +4,4 @@
 - **Symptom.** Another user of the administrator's machine read a private record in `last.backup`.
 - **Cause.** The shell created the file with the usual umask.
 - **Fix.** The command sets `umask 077`.
-- **Tests.** The case `operator/documented-offline-backup-is-world-readable`, which runs the guide's commands.
+- **Tests.** The case `backups/documented-offline-backup-is-world-readable`, which runs the guide's commands.

@@ -6,4 +6,4 @@
 - **Fix.** Each addition requests an urgent checkpoint, and `add_keys` succeeds only when the ledger reports that one has covered it. That also covers a fee's target that is too short in the checkpoint, and a join that an abandonment refunds.
 - **Rejected.** The executor could check its committed and in-flight checkpoints before it accepts. That needs the values of a checkpoint in flight, declines joins that fit, and leaves bug 25.
 - **Cost.** A join takes about one block longer, and has a checkpoint of its own. It waits through a ledger outage or a slow upload, and then gets `outcome_unknown`. `peak-joins` was not run again: its p99 of 0.70 s should become about 1.1 s, above its limit of 1.0 s.
-- **Tests.** `commits_an_addition_without_a_transaction`, `add_keys_succeeds_only_when_a_checkpoint_has_the_addition`; the case `history/successor-declines-confirmed-join`.
+- **Tests.** `commits_an_addition_without_a_transaction`, `add_keys_succeeds_only_when_a_checkpoint_has_the_addition`; the case `payments/successor-declines-confirmed-join`.

@@ -5,4 +5,4 @@
 - **Cause.** The fix of bug 102 returned the error of any copy.
 - **Fix.** `restore` names such a copy and continues.
 - **Not covered.** The file has no checksum, so a changed digit of its height could make an older copy the latest.
-- **Tests.** The case `operator/corrupt-last-principals-blocks-restore`.
+- **Tests.** The case `backups/corrupt-last-principals-blocks-restore`.

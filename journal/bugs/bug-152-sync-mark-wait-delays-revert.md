@@ -6,4 +6,4 @@
 - **Fix.** An acknowledgement does not wait while the mark's last sync took longer than that. With the fix of bug 55, three runs took 9.7 to 10.3 s.
   The [final fix of bug 111](bug-111-stale-sync-mark-hides-corruption.md#slow-disks) replaced this with a sync in parallel.
 - **Not covered.** At a round trip of 400 ms between voters, the second round of the fix of bug 96 makes a block take 835 ms, and the same faults 15.6 s (`ROUND_TRIP_MS=400 SYNC_MS=0`). That is bug 61: a lease expires by height.
-- **Tests.** The case `consensus/slow-syncs-and-election-delay-revert`.
+- **Tests.** The case `leases/slow-syncs-and-election-delay-revert`.

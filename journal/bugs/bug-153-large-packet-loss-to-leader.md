@@ -7,4 +7,4 @@
 - **What failed.** A follower that was left for its late upload kept its blocked connection, which renewals use as a bypass. In the case of bug 49, where every path fails, one delegation then ended after 17.6 s. That connection is now replaced.
 - **Cost.** While the fault lasts, the executor tries the leader again every 10 s, which delays commits by up to 2.4 s.
 - **Remains.** Each failed path takes 1.6 to 2.4 s. If the first three that it tries all fail, the delegation can be revoked before it finds one that works.
-- **Tests.** `commits_through_a_follower_while_other_paths_drop_large_packets`; the case `history/large-packet-loss-to-leader-reverts`.
+- **Tests.** `commits_through_a_follower_while_other_paths_drop_large_packets`; the case `leases/large-packet-loss-to-leader-reverts`.

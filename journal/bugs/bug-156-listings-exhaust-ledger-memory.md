@@ -7,4 +7,4 @@
 - **What failed.** The first fix kept as many states as the chain's free bytes could hold, from 1 to 16. One state of a full chain still doubled its memory, states from before a mass deletion were larger than estimated, and on a chain over a third full any newer listing evicted a paused one.
 - **Rejected.** Releasing a state at the last page: other nodes serve the other pages, a client may stop early, and a lost last page is requested again. The running total of copied bytes: it counts a hot record in every block, and would evict a listing that retains little.
 - **Cost.** A listing that takes over 16 s fails with `gap` if more than that eighth changes meanwhile, also outside its prefix. While a listed state is older than 16 s, each block takes time in proportion to its changed pages.
-- **Tests.** `listings_retain_at_most_an_eighth_of_max_state_bytes` and the three tests after it in `ledger-core`; the case `stress/listings-exhaust-ledger-memory`.
+- **Tests.** `listings_retain_at_most_an_eighth_of_max_state_bytes` and the three tests after it in `ledger-core`; the case `limits/listings-exhaust-ledger-memory`.

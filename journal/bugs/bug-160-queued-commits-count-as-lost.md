@@ -5,4 +5,4 @@
 - **Cause.** The delayed commits arrived together, and waited up to 28 blocks in the leader's queue. Only an incomplete upload could count as progress, so each of those blocks counted as a stall.
 - **Fix.** The confirmation of a commit's last part is progress. A commit that waits is repeated after five blocks, and is then confirmed again.
 - **Cost.** The executor keeps a delegation whose commits the leader receives, and neither includes nor refuses.
-- **Tests.** `revokes_nothing_while_its_commits_wait_in_the_queue_of_the_leader`; the case `history/queued-commits-count-as-lost`.
+- **Tests.** `revokes_nothing_while_its_commits_wait_in_the_queue_of_the_leader`; the case `checkpoints/queued-commits-count-as-lost`.

@@ -10,4 +10,4 @@
 version 5 on, a name that remembers a request also remembers the last addition of each key that it adds later: one entry per key, charged to
 its owner until 10 minutes after the name's end. A key that was added again before the upgrade has no entry.
 
-**Tests.** `ledger-state/tests/state_machine/repeated_joins.rs`, and the case `economy/refunded-join-reports-success`.
+**Tests.** `ledger-state/tests/state_machine/repeated_joins.rs`, and the case `payments/refunded-join-reports-success`.

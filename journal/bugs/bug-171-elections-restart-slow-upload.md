@@ -11,4 +11,4 @@
 
   The case then passed in 1 of 6 runs, and a scripted test of the executor still failed. In a traced run no route lasted the 16 s of the upload. At two of seven elections the renewal was overdue, which ends the preference for a follower. At the other changes the connection to the source had ended, and the trace does not say whether by a restart or a timeout. To stay would need exceptions to the rules that protect the lease, which risks every match of the executor for one checkpoint's delay.
 - **Left to try.** Resume an upload at an offset on any voter. That needs the parts on several voters, and so a change of the protocol.
-- **Tests.** `commits_every_match_at_70_kbit_per_s_with_an_election_every_8_s`. The case `known/elections-restart-slow-upload` is an expected failure.
+- **Tests.** `commits_every_match_at_70_kbit_per_s_with_an_election_every_8_s`. The case `checkpoints/elections-restart-slow-upload` is an expected failure.

@@ -6,4 +6,4 @@
 
 **Fix.** The timeout of a batched request names no transaction. The caller repeats `delegate`, which is idempotent by name.
 
-**Tests.** `timeout_names_a_transaction_only_if_its_receipt_is_of_one_request` and `clients/receipt-confirms-failed-delegate`.
+**Tests.** `timeout_names_a_transaction_only_if_its_receipt_is_of_one_request` and `handles/receipt-confirms-failed-delegate`.

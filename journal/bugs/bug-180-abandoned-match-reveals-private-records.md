@@ -6,4 +6,4 @@
 - **Cause.** An outcome made the whole row public, although the row outlasts its locks.
 - **Fix.** An abandoned delegation shows a private record to others only while it still holds the key, so it shows nothing that a read does not (`privacy/abandoned.rs`). From block version 5, its outcome names the private prefix instead of a key that was locked again.
 - **Cost.** `changed_keys` is less specific for such keys. A node verifies the token of each request for a checkpoint with private prefixes.
-- **Tests.** The last two of `withholding.rs` (ledger-state); the case `guards/abandoned-match-reveals-private-records`.
+- **Tests.** The last two of `withholding.rs` (ledger-state); the case `privacy/abandoned-match-reveals-private-records`.

@@ -7,4 +7,4 @@
 - **Cost.** With the ledger down, such a call returns 30 s after its timeout.
 - **Not changed.** A cancellation and the timeout of `leasehold_call` still end the wait, as a longer outage did until [bug 236](bug-236-long-outage-ends-wait-for-refund.md). A cancelled call must send nothing more, since its close could end the match that the caller's repetition opens.
   The result is `outcome_unknown`, and the fee is not lost: a repetition opens or abandons the match, and the ledger abandons it after 10 minutes.
-- **Test.** The case `economy/delegate-timeout-in-outage-keeps-fee`.
+- **Test.** The case `payments/delegate-timeout-in-outage-keeps-fee`.

@@ -9,4 +9,4 @@
   A heartbeat without progress proves nothing there, because it may be older than the requests. Several in a row would, except after a pause of the client, or while the executor defers a connection's requests. A false stall on a slow link causes a report, so that rule was not added.
   A second analysis found no safe variant. Gaps in the input can excuse a pause or a cut, but the executor also stops reading a connection that has 64 KiB unsent, which is the normal state of a saturated downlink.
   A count of heartbeats that covers the client's intervals between pings needs about 7 s, and more if frames are larger. A span of their heights would take that backpressure for a loss. A fix needs a heartbeat that says for how long the executor was reading without receiving a byte.
-- **Test.** `reports_an_executor_that_receives_no_request_although_its_large_frames_arrive_in_parts`. The case `clients/slow-updates-hide-lost-requests` shows what remains.
+- **Test.** `reports_an_executor_that_receives_no_request_although_its_large_frames_arrive_in_parts`. The case `revokes/slow-updates-hide-lost-requests` shows what remains.

@@ -4,4 +4,4 @@
 - **Symptom.** One wrong byte in the preferred node's memory failed every backup, with an error that named only a local file.
 - **Cause.** Only a failed download continued with the next node.
 - **Fix.** The verification is part of each node's attempt, and its error names the node.
-- **Test.** The case `operator/backup-stops-at-node-with-memory-error`.
+- **Test.** The case `backups/backup-stops-at-node-with-memory-error`.

@@ -5,4 +5,4 @@
 - **Cause.** Since the fix of bug 145, a start sets a snapshot with a wrong state hash aside together with its log. `--save-backup`, the only way to check a stopped node, did the same.
 - **Fix.** `--save-backup` fails on a snapshot that does not load, and leaves the files. The guide has the operator stop the voters, check each, and replace the wrong snapshots before any start.
 - **Not covered.** A copied snapshot that is older than the start of the receiver's log is unusable there. If fewer than three voters then pass, the chain needs a restore from an intact one, which loses no committed block that this voter has.
-- **Test.** The case `operator/dispute-procedure-quarantines-three-voters`.
+- **Test.** The case `storage/dispute-procedure-quarantines-three-voters`.

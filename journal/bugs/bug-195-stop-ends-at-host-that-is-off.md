@@ -5,4 +5,4 @@
 - **Cause.** The script ended at the first failed `ssh`.
 - **Fix.** It continues, and exits with 1. If an executor that it could not stop still answers HTTP, it stops no ledger node.
 - **Rejected.** Installing executors first: during an outage their drains would wait for the voters that the same command is about to start.
-- **Test.** The case `operator/stop-ends-at-host-that-is-off`.
+- **Test.** The case `deployment/stop-ends-at-host-that-is-off`.

@@ -4,4 +4,4 @@
 - **Symptom.** `/etc/leasehold/NAME/` kept the `backup-*.bin` of every restore, with its private records.
 - **Cause.** `manage install` only added and replaced files.
 - **Fix.** Once the new genesis file is synced, it deletes each stored backup and import that this file does not name.
-- **Test.** The case `operator/restore-leaves-earlier-backups`.
+- **Test.** The case `backups/restore-leaves-earlier-backups`.

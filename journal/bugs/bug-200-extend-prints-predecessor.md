@@ -4,4 +4,4 @@
 - **Symptom.** The command succeeded, and showed the state `returned` and the old `end_height`.
 - **Cause.** Since the fix of bug 84 the ledger follows moves, and the command printed the number that it was given.
 - **Fix.** It prints the last successor.
-- **Test.** The case `clients/extend-prints-end-of-predecessor`.
+- **Test.** The case `sdks/extend-prints-end-of-predecessor`.

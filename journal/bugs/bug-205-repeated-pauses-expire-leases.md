@@ -7,4 +7,4 @@
   That only delays an expiry, so the argument for a single writer is unchanged.
 - **Cost.** Ten wake-ups per second. A leader that pauses again and again expires a dead executor's lease by its height alone.
 - **Limit.** The blocks between the pauses count toward the expiry height, so an executor must reach some voter within 12 of them.
-- **Tests.** `ledger-core/tests/node/pauses.rs`; the case `history/repeated-ledger-freezes-expire-leases`.
+- **Tests.** `ledger-core/tests/node/pauses.rs`; the case `leases/repeated-ledger-freezes-expire-leases`.

@@ -7,4 +7,4 @@
   If a pause delays another owner, the caller waits 1.5 times its call's time, which leaves that owner's retries an interval to arrive in.
 - **What lost.** A pause for the caller alone lets several owners' long calls follow each other without end, which is bug 72.
 - **Cost.** While an owner with a recent long call is being delayed, the other one gets 40% of the core.
-- **Tests.** `executor/tests/engine/long_calls.rs`, `leaves_time_after_the_pause_for_an_owner_that_it_delayed`; the case `data/long-ticks-starve-other-owners-calls`.
+- **Tests.** `executor/tests/engine/long_calls.rs`, `leaves_time_after_the_pause_for_an_owner_that_it_delayed`; the case `programs/long-ticks-starve-other-owners-calls`.

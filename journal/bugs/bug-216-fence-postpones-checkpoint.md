@@ -5,4 +5,4 @@
 - **Cause.** A new primary assumes that no inherited transaction is older than the last checkpoint. One with only a fence commits no transaction.
 - **Fix.** Such a checkpoint leaves a slot whose rank is ahead of its committed epochs. A new primary that finds one in its base commits the inherited transactions at once.
 - **Cost.** One early checkpoint. Its reported commit lag counts from the fence.
-- **Tests.** `continues_the_checkpoint_interval_across_a_fence_and_a_switch`; the case `executor/fence-and-switch-postpone-checkpoint`.
+- **Tests.** `continues_the_checkpoint_interval_across_a_fence_and_a_switch`; the case `standbys/fence-and-switch-postpone-checkpoint`.

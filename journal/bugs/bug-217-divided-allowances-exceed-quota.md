@@ -7,4 +7,4 @@
 - **Cost.** Early checkpoints for the grown delegations of an owner at its allowance, and a scan of the table in each such block.
 - **Remains.** Until the first executor has learned of the division and its checkpoints have committed, the others can use their parts. Under a quota of 64 MiB, with uplinks of 32 kB/s, two executors applied 47.6 and 31.6 MiB. Direct writes then filled the quota, and the usage reached 143.3 MiB, above the documented bound of 128 MiB. With all matches started before any growth, it was 127.2 MiB. An exact bound needs the outstanding allowances in the ledger's state.
 - **Attempt, not kept.** Limiting each lease's part of the pool to the greatest pool divided by the number of leases needs no new state, and no longer depends on where the matches are. The case then passes with 127.2 MiB. But if the second executor registers after the first has grown, they apply 50.4 and 31.6 MiB, and the usage is 146.0 MiB. It also refuses growth in plain use: with eight executors and all matches on one, an owner with an empty quota of 64 MiB could apply 7.8 MiB instead of 35.7 MiB. Each figure is from one run. Withholding the new part until the other leases have committed does not work either: a row does not show whether its delegation is idle or its checkpoint is delayed.
-- **Tests.** `commits_growth_early_once_other_executors_share_its_allowance`. The case `executor/divided-allowances-exceed-quota` shows what remains, and is an expected failure.
+- **Tests.** `commits_growth_early_once_other_executors_share_its_allowance`. The case `quotas/divided-allowances-exceed-quota` shows what remains, and is an expected failure.

@@ -6,6 +6,6 @@
 - **Fix.** The limit of 2 s now depends on the match: it applies above the default fuel of 1 million, on every chain. A standby compiles the same variant.
 - **Cost.** Such a match has a check in each loop and function, which was not measured, and a call near 2 s may trap on one host and not on another. An owner that uses one module on both sides of the threshold has it compiled twice.
 - **Remains.** A call runs on the thread that sends heartbeats, so one of over 250 ms can cause a failover, which loses nothing. A longer silence timeout would break the promised pause of a real failover, and a limit below 250 ms would trap valid calls on a busy host. A fix needs calls that yield, or heartbeats from another thread.
-- **Checked under starvation.** The case `data/long-ticks-starve-other-owners-calls` once rolled back its quiet match before this fix. That repeated with the executor on one core beside 4 busy loops: its loop stopped for about 7 s, and the lease expired. With the fix, 9 runs beside 4 to 20 busy loops, with up to three owners of such ticks, lost no lease.
+- **Checked under starvation.** The case `programs/long-ticks-starve-other-owners-calls` once rolled back its quiet match before this fix. That repeated with the executor on one core beside 4 busy loops: its loop stopped for about 7 s, and the lease expired. With the fix, 9 runs beside 4 to 20 busy loops, with up to three owners of such ticks, lost no lease.
   The margin is small: in 6 of them the executor fenced itself for an instant. The pause after a long call is a quarter of its CPU time, which was about 0.1 s after a call of 2 s.
-- **Tests.** `limits_the_time_of_calls_above_the_default_fuel_on_the_primary_and_the_standby`. The case `data/long-call-causes-failover` shows what remains.
+- **Tests.** `limits_the_time_of_calls_above_the_default_fuel_on_the_primary_and_the_standby`. The case `programs/long-call-causes-failover` shows what remains.

@@ -9,4 +9,4 @@
   due as an explicit one, and commits with it. So at most one fence precedes a due checkpoint, whatever the rate limit holds.
 - **Rejected.** A separate rate limit for fences. A fence whose commit takes a second, as on a slow link, would always find a token.
 - **Cost.** While credit is short, a second open within one checkpoint's wait also waits for the credit of that checkpoint, ahead of periodic ones. This was not measured.
-- **Tests.** `commits_due_checkpoints_while_every_block_has_a_fence`; the case `executor/fences-starve-joins-and-checkpoints`.
+- **Tests.** `commits_due_checkpoints_while_every_block_has_a_fence`; the case `checkpoints/fences-starve-joins-and-checkpoints`.

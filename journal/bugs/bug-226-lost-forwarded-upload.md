@@ -24,4 +24,4 @@
   | A player's report | By the client, periodically |
   | The refusal of a commit | The commit is sent again, or expires |
 - **Cost.** A follower holds up to 64 MiB of unacknowledged messages, for 5 s after the last acknowledgement. Each has about 20 more bytes. The direct path is unchanged.
-- **Tests.** `ledger-core/tests/node/forwarding.rs` loses every set of up to three messages; four of its six tests fail without the fix. It replaces a case that depended on seed 710058, and a test that expected the refusal after a lost part. The case `history/voter-resets-revoke-served-match` passes. Of seeds 710000 to 710299 with `--faults executor_pause,executor_slow_link,cut_from_leader`, 3 failed before and none after, and expired commits fell from 753 to 217.
+- **Tests.** `ledger-core/tests/node/forwarding.rs` loses every set of up to three messages; four of its six tests fail without the fix. It replaces a case that depended on seed 710058, and a test that expected the refusal after a lost part. The case `leases/voter-resets-revoke-served-match` passes. Of seeds 710000 to 710299 with `--faults executor_pause,executor_slow_link,cut_from_leader`, 3 failed before and none after, and expired commits fell from 753 to 217.

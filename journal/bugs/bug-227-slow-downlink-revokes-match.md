@@ -7,4 +7,4 @@
 - **What failed.** Counting every answer alone left 1 of 20 revokes, and 3 with a cut, because the congestion passed no answer for 12 blocks. It also exposed bug 233. With 26 blocks for an addition, a late final checkpoint missed the 15 s.
 - **Cost.** A delegation whose addition can never load ends 3.2 s later. A path that passes only answers of 1 KiB loads about 1 KiB per round trip, and its delegation is no longer revoked.
 - **Limit.** A link that delivers blocks but no answer for over 4.8 s (8 s for an addition) cannot be told from one that never will.
-- **Tests.** `crates/executor/tests/engine/downloads.rs`, whose paths that never load now drop responses above 1,000 bytes, because those of 1,400 load. The cases `history/slow-downlink-revokes-match` and `history/slow-downlink-reverts-promoted-match`.
+- **Tests.** `crates/executor/tests/engine/downloads.rs`, whose paths that never load now drop responses above 1,000 bytes, because those of 1,400 load. The cases `leases/slow-downlink-revokes-match` and `standbys/slow-downlink-reverts-promoted-match`.

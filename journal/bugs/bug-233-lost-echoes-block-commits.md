@@ -5,4 +5,4 @@
 - **Cause.** A standby that suspects its primary asks a voter to echo 1,600 bytes, and repeated that until an answer came, also after the suspicion had ended. Each lost answer blocked the connection of the feed and the write credits. No read timed out, so small packets never started, and no commit left that could count as lost.
 - **Fix.** Pings and echoes are sent only while a monitor waits for them (`standby/monitor.rs`). The transaction commits after 1 s.
 - **Cost.** None.
-- **Tests.** `stops_its_lost_echoes_after_a_promotion_and_commits`, and the case `history/lost-echoes-block-commits`.
+- **Tests.** `stops_its_lost_echoes_after_a_promotion_and_commits`, and the case `standbys/lost-echoes-block-commits`.

@@ -6,4 +6,4 @@
 - **Fix.** Each has 24 hours, for which the ledger retains an outcome. A task that continues after the call would end with the process, and could close the match that a repetition opens.
 - **Cost.** A `delegate` with fees or refunds whose records were locked, but whose handle did not open, returns only once the ledger is reachable. Its caller can cancel it, or close the client.
 - **Not changed.** A cancelled call sends nothing more. The timeout of `leasehold_call` is a cancellation, since that function must return on time.
-- **Test.** The case `economy/delegate-timeout-in-long-outage-keeps-fee`.
+- **Test.** The case `payments/delegate-timeout-in-long-outage-keeps-fee`.

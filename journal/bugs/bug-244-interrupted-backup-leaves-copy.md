@@ -6,4 +6,4 @@
 - **Fix.** A shell in its own process group waits for the end of a pipe from the command, and then removes the name. Unlike a signal handler, that also covers SIGKILL.
 - **Not covered.** The file stays, with mode 0600, if the host loses power, if both processes are killed, or if there is no `sh`.
 - **Cost.** One process on such a file system.
-- **Test.** The case `operator/interrupted-backup-leaves-copy`.
+- **Test.** The case `backups/interrupted-backup-leaves-copy`.

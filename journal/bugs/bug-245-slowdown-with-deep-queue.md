@@ -10,4 +10,4 @@
 | At most 40 kB in flight, which is 5 s at 64 kbit/s | It would work, but limits every executor to 400 kB/s at a round trip of 100 ms, so busy matches would stop committing. |
 | Any arriving byte of a commit renews the lease | Unsigned, old bytes would keep a dead executor's lease for as long as its queue drains, against P4. |
 
-- **Test.** The case `known/slowdown-with-deep-queue-costs-lease`, which is expected to fail.
+- **Test.** The case `leases/slowdown-with-deep-queue-costs-lease`, which is expected to fail.

@@ -17,4 +17,4 @@ the kept state change after its delegation's end, so two writers of one rollback
 **The simulator.** Seed 20718 reported a held credit of a free account. The ledger was right: a resumable match holds the keys of a pending addition, also of one that a
 successor will decline. The checker took a match's keys from its kept state, and now takes them from its `DelegationInfo`.
 
-**Tests.** `ledger-state/tests/state_machine/kept_state.rs`, `client-core/tests/core/recovery.rs`; the case `economy/rollback-state-has-refunded-join`. The simulator accepts no redacted kept state.
+**Tests.** `ledger-state/tests/state_machine/kept_state.rs`, `client-core/tests/core/recovery.rs`; the case `payments/rollback-state-has-refunded-join`. The simulator accepts no redacted kept state.

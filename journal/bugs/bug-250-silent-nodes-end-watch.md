@@ -6,4 +6,4 @@
 - **Fix.** At a watch's second timeout in a row, every node without a watch becomes suspect, and so is probed with a linearizable read. The third timeout then
   moves the watch to a node that answered, 8.4 s after its last block. That also skips nodes that answer the client but have lost the leader. The doubling is unchanged.
 - **Cost.** After two timeouts the client has a connection to every node, until its last watch ends. Probing at the first would do that after every short pause.
-- **Tests.** `moves_a_watch_past_any_number_of_failed_nodes_within_the_retained_blocks`, and the case `clients/silent-replicas-end-watch-with-gap`.
+- **Tests.** `moves_a_watch_past_any_number_of_failed_nodes_within_the_retained_blocks`, and the case `watches/silent-replicas-end-watch-with-gap`.

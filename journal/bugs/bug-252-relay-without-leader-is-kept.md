@@ -5,4 +5,4 @@
 - **Cause.** The client kept its relay while that sent any bytes, and a refusal is bytes. A refusal that named no other leader changed nothing.
 - **Fix.** After such a refusal, or `Undecided`, the next tick moves to the following voter that can relay. It stays only if there is no other.
 - **Cost.** During an election, a relaying client's retries rotate among the voters. A move repeats the transactions that the former relay has not answered.
-- **Tests.** `tries_each_voter_when_relays_have_no_leader`, and the case `clients/relay-without-leader-is-kept`.
+- **Tests.** `tries_each_voter_when_relays_have_no_leader`, and the case `connections/relay-without-leader-is-kept`.

@@ -6,9 +6,9 @@
 - **Fix.** A call that has no state to return asks the ledger for the height of the last checkpoint. A checkpoint covers only additions of earlier blocks, so if that height is not above the receipt's, the call was a repetition.
 - **What failed.** A node answers only listings at an earlier height, so it cannot say what the addition's status was at the receipt.
 - **Cost.** One more read, only on that error path.
-- **Tests.** `repeated_join_on_an_outdated_handle_gets_already_added`, and the case `clients/repeated-join-on-other-handle-is-unknown`.
+- **Tests.** `repeated_join_on_an_outdated_handle_gets_already_added`, and the case `payments/repeated-join-on-other-handle-is-unknown`.
 
 ## What remains
 
 If another checkpoint commits between the receipt and that read, as on a slow link, the call cannot be told from a first one and gets `outcome_unknown`.
-A further repetition gets `already_added`. The case is `clients/repeated-join-on-slow-link-is-unknown`. A complete fix needs a receipt that marks a repetition, which changes the ledger's results and every interface.
+A further repetition gets `already_added`. The case is `payments/repeated-join-on-slow-link-is-unknown`. A complete fix needs a receipt that marks a repetition, which changes the ledger's results and every interface.

@@ -6,4 +6,4 @@
 
 **Fix.** A cancelled call's item goes to the stream's next call. Each delivered state resets the announcement. The header compares lengths too.
 
-**Tests.** `clients/c-stream-skips-items`, `clients/c-subscriber-stays-stale` and `known/c-find-record-confuses-keys`. The first two depend on timing. Their deterministic counterparts are unit tests in `client-ffi/src/session.rs` and `client/src/driver/waiters.rs`.
+**Tests.** `sdks/c-stream-skips-items`, `sdks/c-subscriber-stays-stale` and `sdks/c-find-record-confuses-keys`. The first two depend on timing. Their deterministic counterparts are unit tests in `client-ffi/src/session.rs` and `client/src/driver/waiters.rs`.

@@ -5,4 +5,4 @@
 - **Cause.** `copy_last_principals` took every failure, also a local write error or a lost connection, for a file that the host lacks.
 - **Fix.** The host tests whether the file exists. After any other failure, `manage kill` and `manage stop` name the node, continue with the others, and exit with 1. The copies are now synced.
 - **Not covered.** An operator who restores despite that error gets the earlier copies only, as for a host that is off.
-- **Test.** The case `operator/kill-hides-failed-principal-copy`.
+- **Test.** The case `access/kill-hides-failed-principal-copy`.

@@ -6,4 +6,4 @@
 - **Fix.** The first state is left out if the host's copy has the same checksum. The host compares `df` with the size before each copy, also of the binary, and removes its partial files at any exit. The sizing counts the first state.
 - **Not covered.** A copy that just fits leaves the node little space.
 - **Cost.** One more connection for each ledger node of such a chain, and a read of the file on both sides instead of its transfer.
-- **Test.** The case `operator/failed-install-leaves-disk-full`.
+- **Test.** The case `storage/failed-install-leaves-disk-full`.

@@ -7,4 +7,4 @@
   A voter that knows no leader counts as missing, and a node that was lost four times in 3 minutes as down.
 - **Not covered.** `LeaseholdNodeDown` stays silent for a node whose restarts fall between the scrapes. The other two rules do not depend on that.
 - **Upgrade.** `leasehold init` writes the new rules. Reload Prometheus afterwards.
-- **Test.** The case `operator/alerts-silent-while-voters-restart`, and `alerts_test.yml` with a restart loop, single restarts and a new chain.
+- **Test.** The case `monitoring/alerts-silent-while-voters-restart`, and `alerts_test.yml` with a restart loop, single restarts and a new chain.

@@ -4,4 +4,4 @@
 - **Symptom.** A trace shows the rename without a sync, so a power loss could leave the file empty. `init` and `restore` both load it. No power loss was run.
 - **Cause.** It was written like the files that can be generated again.
 - **Fix.** The file and its directory are synced.
-- **Test.** The case `operator/init-leaves-principals-unsynced`.
+- **Test.** The case `deployment/init-leaves-principals-unsynced`.

@@ -5,4 +5,4 @@
 - **Cause.** The counters included replayed blocks. One went from 3 to 1, which Prometheus reads as a reset and a new revert.
 - **Fix.** A node counts only the blocks that were sealed after its start.
 - **Cost.** A node whose clock is ahead of the leader's omits the blocks of that difference after its start. The alert uses the highest count of all nodes.
-- **Test.** The case `operator/restart-counts-reverts-again`.
+- **Test.** The case `monitoring/restart-counts-reverts-again`.

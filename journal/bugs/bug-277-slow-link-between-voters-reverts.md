@@ -14,4 +14,4 @@
 
 - **Not chosen.** A window on the follower's unacknowledged bytes. One small enough for a slow link would limit a fast and long one, and a single part can have 2 MB.
 - **Left to try.** A window that follows the measured rate, so that abandoned parts can be dropped without a reset.
-- **Test.** The case `history/slow-link-between-voters-reverts`, an expected failure. It passes if the slow link causes an election.
+- **Test.** The case `leases/slow-link-between-voters-reverts`, an expected failure. It passes if the slow link causes an election.

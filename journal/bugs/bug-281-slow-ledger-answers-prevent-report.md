@@ -10,4 +10,4 @@
   executors that work, and an automatic revoke on a congested link can revert a match (bug 62). It would not have been enough in the seed either: the client sent no transaction from 30.0 s to 40.3 s,
   and its last ones took 10 s to be answered. No change was tried. A fix must compare the executor's silence with the ledger's measured round trip, and keep repeated queries from filling the link.
 - **Workaround.** `revoke` by the owner or an administrator.
-- **Test.** The case `clients/slow-ledger-answers-prevent-report` is expected to fail.
+- **Test.** The case `revokes/slow-ledger-answers-prevent-report` is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause.** A deposit's target got the ledger version of the `AddKeys`, although its value depends on uncommitted transactions.
 - **Fix.** An addition with deposits has the version `dDELEGATION.N`, where N is 2^52 plus its number. The log entry carries it to standbys and subscribers.
 - **Cost.** A wire change. An update has one version, so the keys that such an addition adds get it too, and a guard on the executor with their ledger version fails.
-- **Tests.** `version_of_a_late_fee_does_not_match_on_a_successor`, `random_economy.rs`; the case `economy/late-fee-version-repeats-on-successor`.
+- **Tests.** `version_of_a_late_fee_does_not_match_on_a_successor`, `random_economy.rs`; the case `payments/late-fee-version-repeats-on-successor`.

@@ -5,4 +5,4 @@
 - **Cause.** The 10 minutes were counted from the last delegation's end, not from the outcome, and included the heights that a restore skips.
 - **Fix.** A status is known while the name's requests are stored, and the deadline excludes skipped heights.
 - **Cost.** None.
-- **Tests.** `paid_join_is_remembered_after_a_late_outcome_and_after_a_restore`; the cases `leads/repeated-join-forgotten-at-outcome` and `leads/repeated-join-forgotten-in-restore`.
+- **Tests.** `paid_join_is_remembered_after_a_late_outcome_and_after_a_restore`; the cases `payments/repeated-join-forgotten-at-outcome` and `backups/repeated-join-forgotten-in-restore`.

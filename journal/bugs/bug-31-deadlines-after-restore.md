@@ -5,4 +5,4 @@
 - **Cause.** `start_generation` moves neither `next_tick_ms`, nor `End::height`, nor the lease and group counters.
 - **Fix.** It stays unchanged, since chains that were restored earlier rerun it. Reads and, from block version 5, successors add the heights that restores have skipped. Blocks of version 5 move both counters to their generation's range.
 - **Cost.** On a restored chain, a lease or group ID takes 6 bytes or more in a transaction.
-- **Tests.** `deadlines.rs`; the cases `operator/restore-fires-slow-timers-early`, `operator/restore-reports-past-credit-deadline` and `leads/restore-repeats-lease-ids`.
+- **Tests.** `deadlines.rs`; the cases `backups/restore-fires-slow-timers-early`, `backups/restore-reports-past-credit-deadline` and `backups/restore-repeats-lease-ids`.

@@ -5,4 +5,4 @@
 - **Cause:** both applied their limit after they had made all copies.
 - **Fix:** the query counts keys first. An update is not copied to a connection that is above its limit, nor beyond 96 MiB in total.
 - **Cost:** subscribers beyond that get `slow_consumer`, and their SDK opens the channel again.
-- **Tests:** `work_limits` in `executor`, and the cases `guards/anonymous-query-allocates-gigabytes` and `guards/update-exceeds-buffer-limit`.
+- **Tests:** `work_limits` in `executor`, and the cases `limits/anonymous-query-allocates-gigabytes` and `limits/update-exceeds-buffer-limit`.

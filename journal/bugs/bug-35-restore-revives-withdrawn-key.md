@@ -6,4 +6,4 @@
 
 **Fix.** After `not_found` it records those named rights that the principal lacks. Rights that it still has are not recorded, because the refused request did not withdraw them. `key retire` has the same omission, which is listed as a bug of its own.
 
-**Tests.** `operator/restore-revives-key-after-repeated-withdrawal`.
+**Tests.** `backups/restore-revives-key-after-repeated-withdrawal`.

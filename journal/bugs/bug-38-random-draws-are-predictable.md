@@ -6,4 +6,4 @@
 
 **Fix.** A draw is SipHash-2-4 of a counter, keyed by the seed and the sequence. It costs more fuel per draw (not measured). The ABI's seed has 64 bits, so a search takes 2^64 evaluations per sequence. The generator is part of the module, so a deployed program must be rebuilt.
 
-**Tests.** `data/random-draws-are-predictable`.
+**Tests.** `programs/random-draws-are-predictable`.

@@ -6,4 +6,4 @@
 
 **Fix.** A backup gets mode 600 and the node's user, as keys do. The next install also corrects an existing file.
 
-**Tests.** `operator/restore-installs-world-readable-backup`.
+**Tests.** `backups/restore-installs-world-readable-backup`.

@@ -6,4 +6,4 @@
 - **Fix.** That recovery is now a restore, which already separates all of these. `leasehold ledger --save-backup` supplies the backup from a stopped node's files. The voters refuse the former steps: they tell each other that the chain has started, and a discarded log counts as lost without its `quarantine/`.
 - **Cost.** Clients need new profiles, and every match reverts to its checkpoint. A poll's answer has one more field.
 - **Not covered.** Three voters with old disks, or `--unsafe-poll-answers` with one, cannot be told from intact ones. Both are outside the guarantees.
-- **Tests.** `three_corrupt_voters_keep_the_others_from_continuing_without_their_entry`, `crates/cli/tests/system/offline_backup.rs`; the case `operator/recovery-with-lost-blocks-corrupts-new-match`.
+- **Tests.** `three_corrupt_voters_keep_the_others_from_continuing_without_their_entry`, `crates/cli/tests/system/offline_backup.rs`; the case `backups/recovery-with-lost-blocks-corrupts-new-match`.

@@ -8,7 +8,7 @@
 
 ## Open: `max_bytes` of a token that may write a hidden record
 
-The holder learns whether its records together exceed `max_bytes`. The case `guards/size-limit-reveals-hidden-record` shows it.
+The holder learns whether its records together exceed `max_bytes`. The case `privacy/size-limit-reveals-hidden-record` shows it.
 
 No fix keeps the meaning of `max_bytes`, which has two parts: (a) a put that keeps the total within it applies, and (b) one that grows the total beyond it fails.
 Take a token with a limit of 100 that may put `chat` and the hidden `vote`, and two states in which `vote` has 10 and 99 bytes. The holder sees the same in both.

@@ -5,7 +5,7 @@
 - **Cause.** Only the client that issues a token checks it, against the keys that it knows then.
 - **Fix.** That client also refuses its own later transactions that create such a key. A finish is exempt, since it makes every record public.
 - **Cost.** A transaction that names a key outside the original ones takes two more locks in the SDK. A program that hides public records without `filterOnly` now gets `invalid` when it creates one.
-- **Tests.** `check_of_readable_covers_keys_that_a_transaction_creates`. The case `known/hidden-key-is-public` is an expected failure, for the other client's key, and `known/key-created-before-token-is-public` for the issuer's own.
+- **Tests.** `check_of_readable_covers_keys_that_a_transaction_creates`. The case `privacy/hidden-key-is-public` is an expected failure, for the other client's key, and `privacy/key-created-before-token-is-public` for the issuer's own.
 
 ## Why the rest has no fix
 

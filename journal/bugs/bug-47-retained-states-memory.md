@@ -13,4 +13,4 @@
 - **Not covered.** Uncharged payments and the cleanup are [bug 181](bug-181-payments-ignore-state-limit.md). A checkpoint that has only a fence retains nothing, and is not priced. A block may always copy the
   3.2 MB that it can carry. So the docs ask for at least 1 GiB of memory.
 - **Tests.** `spends_credit_on_the_bytes_that_the_ledger_copies_for_a_small_patch` (executor), `limits_the_bytes_that_small_writes_to_large_records_copy`
-  (ledger-core), and the case `stress/small-patches-exhaust-ledger-memory`.
+  (ledger-core), and the case `limits/small-patches-exhaust-ledger-memory`.

@@ -7,4 +7,4 @@
 - **What failed.** A long validity for every commit kept a small checkpoint in a lost commit until it was revoked too. So the first commit of several checkpoints still expires after four blocks. Progress at first needed 8 KiB on one connection. When a link slowed suddenly under 5,000 matches, the independent check then showed 426 healthy ones revoked and reverted. Any transfer above 1,500 bytes now counts at once; that run was not repeated.
 - **Small packets.** Small checkpoints that together exceeded a packet were still lost together. Separate commits would not help, because TCP merges them. So for 60 s after an upload has timed out, each send to a voter has at most 488 bytes and `MSG_EOR`, which keeps Linux from merging it. Checkpoints of any size then commit. `TCP_MAXSEG` would have needed new connections.
 - **Cost.** For that time, 7% more bytes and a system call per packet. While the fault lasts, commits wait up to 2.4 s once a minute.
-- **Tests.** `history/small-checkpoints-share-lost-packet` is the case of the small packets. `crates/executor/tests/engine/uploads.rs`; `reports_an_executor_that_answers_each_open_but_no_transaction` in `client-core`; the cases `history/lost-checkpoints-keep-lease`, `known/lost-commits-of-one-match-stall-others` and `history/executor-that-answers-no-transaction`.
+- **Tests.** `checkpoints/small-checkpoints-share-lost-packet` is the case of the small packets. `crates/executor/tests/engine/uploads.rs`; `reports_an_executor_that_answers_each_open_but_no_transaction` in `client-core`; the cases `leases/lost-checkpoints-keep-lease`, `checkpoints/lost-commits-of-one-match-stall-others` and `leases/executor-that-answers-no-transaction`.

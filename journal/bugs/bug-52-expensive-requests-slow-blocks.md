@@ -16,5 +16,5 @@
 - **Cost.** One system call before and after each client transaction. One principal gets at most 90 ms of the leader's processor per block and class.
   A transaction is not interrupted, so one block can still exceed the quota by one transaction, which later blocks repay.
 - **Tests.** `metering.rs` (ledger-core), `final_credits_to_large_records_are_spread_over_blocks` (ledger-state), and the cases
-  `guards/writes-to-large-records-slow-blocks`, `economy/credits-to-large-record-delay-revert`, `leads/failing-add-keys-slows-blocks` and
-  `leads/relayed-requests-delay-seals`. Only the last covers the order of the thread's work.
+  `limits/writes-to-large-records-slow-blocks`, `payments/credits-to-large-record-delay-revert`, `limits/failing-add-keys-slows-blocks` and
+  `limits/relayed-requests-delay-seals`. Only the last covers the order of the thread's work.

@@ -5,14 +5,14 @@
 - **Cause.** A block's changes were indexed by the common prefix of each delegation's keys. That prefix was empty, so every watch read every changed key.
 - **Fix.** `change_group.rs` sorts the keys of the changes that share a common prefix, once 16 watches have scanned them. Later watches search that order.
 - **Cost.** One sort per block, and 8 bytes per changed key while the block is retained. A node with fewer watches pays neither.
-- **Tests.** `one_watch_per_match_visits_each_key_a_bounded_number_of_times`, and the case `stress/prefix-watches-scan-every-match`.
+- **Tests.** `one_watch_per_match_visits_each_key_a_bounded_number_of_times`, and the case `watches/prefix-watches-scan-every-match`.
 
 ## What remains
 
 A watch that a node cannot serve within its 40 retained blocks gets `gap`, and skips nothing. The case above passed at a load average near 70 on 32 cores, with no watch more than 1 block behind.
 
 A mass revert still ends broad watches. With 20,000 matches of 50 records, on a debug build at a load average above 100, 12 watches of all matches
-got `gap` (`stress/watch-fails-at-revert-storm`), and a single one got the block after 8.4 s.
+got `gap` (`watches/watch-fails-at-revert-storm`), and a single one got the block after 8.4 s.
 
 - **Cause.** The revert's watch block has the values of all million records in one message, and each watch builds its own. The SDK hears nothing meanwhile, so it moves the watch after 1.2 s, and the next node builds it too.
 - **Not built.** Sharing one block among equal watches would at best reach the 8.4 s of a single watch, and fail at twice the size. The fix is a block in parts, which changes the protocol and every SDK.

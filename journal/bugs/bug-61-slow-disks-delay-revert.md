@@ -40,9 +40,9 @@ that is cut off for 6 s and one block now loses its lease, as it does with norma
 
 ## Tests
 
-`expires_a_silent_lease_by_time_while_blocks_are_slow` and its neighbours in `ledger-core/tests/node/leases.rs`, and the case `known/slow-disks-delay-revert`.
+`expires_a_silent_lease_by_time_while_blocks_are_slow` and its neighbours in `ledger-core/tests/node/leases.rs`, and the case `leases/slow-disks-delay-revert`.
 The simulator checks P2 and P5 under slow disks, and counts these expiries as `lease.expired_by_time`: 2,000 seeds passed, with 64 of them.
-`expires_a_lease_within_15_s_of_its_last_report_while_blocks_are_very_slow`, its neighbours and the case `known/very-slow-disks-delay-revert` test the second rule.
-The case `known/blocks-above-4-s-delay-revert` is an expected failure.
-So is `known/uneven-blocks-delay-revert`, from the review of the second rule: a gap counts beyond 1.5 s only if the one before was as long, so blocks of 3.2 s and 0.2 s in turn give 16.5 s.
-That review also found that the rule counted repeated outages as slow blocks (`history/few-ledger-outages-expire-leases`). The fix of bug 205 applies to both rules.
+`expires_a_lease_within_15_s_of_its_last_report_while_blocks_are_very_slow`, its neighbours and the case `leases/very-slow-disks-delay-revert` test the second rule.
+The case `leases/blocks-above-4-s-delay-revert` is an expected failure.
+So is `leases/uneven-blocks-delay-revert`, from the review of the second rule: a gap counts beyond 1.5 s only if the one before was as long, so blocks of 3.2 s and 0.2 s in turn give 16.5 s.
+That review also found that the rule counted repeated outages as slow blocks (`leases/few-ledger-outages-expire-leases`). The fix of bug 205 applies to both rules.

@@ -6,4 +6,4 @@
 - **Fix.** A change of roles clears every ending except a finish, which alone is in the log. An executor that is promoted without a replica revokes only that group's members, and attaches no standby to the group until they have reverted. After a switch it leaves the group to the old primary, which has the state. It gives up its lease only if a revoke is not included within 25 blocks.
 - **Related.** A draining standby exited as soon as its replicas were empty, while the ledger still named it. A member that joined meanwhile reverted if the primary failed too, or lost the race for the group. Nothing applied was lost, because no output leaves without the standby's acknowledgement. The standby now stays until it is detached, and the simulator no longer excuses that revert.
 - **Cost.** The drain of an idle standby takes up to two more blocks.
-- **Tests.** `crates/executor/tests/engine/replicas.rs`; the case `data/switch-after-program-failure-loses-standby`.
+- **Tests.** `crates/executor/tests/engine/replicas.rs`; the case `standbys/switch-after-program-failure-loses-standby`.

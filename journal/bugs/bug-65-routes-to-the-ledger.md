@@ -14,4 +14,4 @@
 
 - **Related.** A connection attempt had 1.2 s for TCP, TLS and `Hello`. It now gets five measured round trips, and doubles up to 4.8 s before the first measurement.
 - **Cost.** A late renewal is sent five times. An executor can stay on a follower for 10 s longer than needed. Probes slow from 200 to 800 ms while the feed works.
-- **Tests.** `crates/executor/tests/engine/routes.rs`, `forwards_a_commit_in_parts_that_only_the_leader_confirms`; the cases `consensus/slow-forwarding-reverts-healthy-executor`, `history/lossy-link-to-leader`, `history/two-pauses-and-cut-from-leader`, `consensus/lagging-follower-reverts-healthy-executor`, `consensus/past-outages-lengthen-link-timeouts` and `executor/executor-cut-from-leader-never-registers`.
+- **Tests.** `crates/executor/tests/engine/routes.rs`, `forwards_a_commit_in_parts_that_only_the_leader_confirms`; the cases `leases/slow-forwarding-reverts-healthy-executor`, `leases/lossy-link-to-leader`, `leases/two-pauses-and-cut-from-leader`, `leases/lagging-follower-reverts-healthy-executor`, `leases/past-outages-lengthen-link-timeouts` and `leases/executor-cut-from-leader-never-registers`.

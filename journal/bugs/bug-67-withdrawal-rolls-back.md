@@ -11,10 +11,10 @@
   An earlier revoke by the owner, and any revoke by an administrator, keep their deadline. The mark outlasts a new grant of the permission.
 - **Rejected.** Pacing the revokes: the ledger does not know the size of uncommitted changes, and the principal would keep writing meanwhile.
 - **Cost.** Withdrawn records stay locked until their checkpoints have committed. Meanwhile those checkpoints compete with the ones of other revokes.
-- **Tests.** `withdrawals.rs` (ledger-core), and the case `operator/withdrawal-rolls-back-applied-transactions`.
+- **Tests.** `withdrawals.rs` (ledger-core), and the case `access/withdrawal-rolls-back-applied-transactions`.
 
 ## The order that `init` prints
 
 - **Symptom and cause.** For a removed executor host, `init` printed the withdrawal of its permission before its stop. Its lease could then not be renewed, and its matches reverted.
 - **Fix.** `cli/src/init.rs` prints the stop first.
-- **Test.** The case `operator/executor-removal-in-printed-order-rolls-back`.
+- **Test.** The case `deployment/executor-removal-in-printed-order-rolls-back`.

@@ -14,4 +14,4 @@
   With a third executor, the group is protected again after one copy.
 - **Rejected.** To keep the loser's replica for a second promotion would drop the winner's acknowledged transactions silently.
 - **Cost.** 3.2 kB per suspicion and 500 ms, which delays a failover by 0.4 s on a link of 64 kbit/s.
-- **Tests.** `keeps_the_group_from_an_executor_whose_path_drops_large_packets`; the case `history/faulty-standby-promotes-itself`. `history/standby-under-intermittent-delays` shows the rest.
+- **Tests.** `keeps_the_group_from_an_executor_whose_path_drops_large_packets`; the case `standbys/faulty-standby-promotes-itself`. `standbys/standby-under-intermittent-delays` shows the rest.

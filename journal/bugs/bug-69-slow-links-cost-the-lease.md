@@ -12,4 +12,4 @@
 - **Limit.** A queue that alone holds every byte for about 5 s costs the lease. The ledger cannot tell that from a dead executor, so P4 decides.
 - **Rejected.** To keep renewing with an extrapolated height would let an executor that receives nothing keep its lease for longer, against P4. The one postdated renewal stays within the 9 blocks by which a renewal could already lead the feed.
 - **Cost.** One round trip per KiB of a model, and executors on slow links only inherit models. An executor that dies behind such a queue keeps its records up to 1.2 s longer.
-- **Tests.** `receives_a_large_model_in_small_messages`, `renews_beyond_its_last_height_only_if_the_backlog_delays_that_renewal` and its neighbours in `crates/executor/tests/engine/routes.rs`; the cases `executor/model-in-feed-expires-slow-executor`, `executor/slow-standby-link-stops-renewals` and `known/slow-link-then-pause-costs-lease`.
+- **Tests.** `receives_a_large_model_in_small_messages`, `renews_beyond_its_last_height_only_if_the_backlog_delays_that_renewal` and its neighbours in `crates/executor/tests/engine/routes.rs`; the cases `leases/model-in-feed-expires-slow-executor`, `standbys/slow-standby-link-stops-renewals` and `leases/slow-link-then-pause-costs-lease`.

@@ -5,4 +5,4 @@
 - **Cause.** A voter cached a partly read grant by delegation number alone, and served it again after the delegation had committed elsewhere.
 - **Fix.** The cache key includes the height of the last checkpoint. [Bug 6](bug-6-checkpoint-of-earlier-term.md) has the bound on retries.
 - **Cost.** One row lookup per range.
-- **Tests.** `loads_the_current_grant_after_an_interrupted_load`; the case `executor/stale-grant-after-interrupted-load`.
+- **Tests.** `loads_the_current_grant_after_an_interrupted_load`; the case `leases/stale-grant-after-interrupted-load`.

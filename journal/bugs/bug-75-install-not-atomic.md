@@ -5,4 +5,4 @@
 - **Cause.** The script wrote in place, took the end of its input for the end of the file, and exited at the first error.
 - **Fix.** The binary's checksum and the number of files are checked in a staging place, synced, and renamed. `install` continues after a failed host, and then exits with 1.
 - **Not covered.** Each file is renamed by itself, so a power loss between two renames can leave a key with the previous certificate. Another `install` repairs that.
-- **Tests.** The cases `reports/power-loss-after-install-empties-files`, `operator/interrupted-install-truncates-binary` and `operator/restore-stops-at-executor-host-that-is-off`.
+- **Tests.** The cases `deployment/power-loss-after-install-empties-files`, `deployment/interrupted-install-truncates-binary` and `backups/restore-stops-at-executor-host-that-is-off`.

@@ -4,4 +4,4 @@
 - **Symptom.** Without the stored import, `init` deleted a node's copy of it and then failed. A kill in the third step of a rotation left an authority without its key.
 - **Cause.** The check came after the deletion. The old authority was deleted file by file under its own name.
 - **Fix.** The check precedes every write. The authority is renamed first, and the next run deletes the rest.
-- **Tests.** The cases `leads/init-deletes-copy-of-first-state` and `leads/interrupted-rotation-blocks-init`.
+- **Tests.** The cases `deployment/init-deletes-copy-of-first-state` and `access/interrupted-rotation-blocks-init`.

@@ -6,4 +6,4 @@
 - **Fix.** Fencing is a compare-and-swap. The executor answers a new holder's open with `SlotHeld` and a tag of the present holder, and the handle repeats it with that tag. A handle that has timed out repeats nothing.
 - **Rejected.** An order of one client's calls would not cover a repetition by another process, and an expiry would need the client's clock.
 - **Cost.** One more round trip for an open that fences, which waits for a block anyway.
-- **Tests.** `delayed_open_fences_no_holder_that_opened_after_it_was_sent`; the case `known/delayed-open-fences-repetition`.
+- **Tests.** `delayed_open_fences_no_holder_that_opened_after_it_was_sent`; the case `handles/delayed-open-fences-repetition`.

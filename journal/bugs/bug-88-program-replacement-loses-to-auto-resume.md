@@ -12,4 +12,4 @@ The SDKs' `resume` is unchanged: a server revokes through its handle, which then
 
 **Cost.** The players see a second pause.
 
-**Test.** `studio/program-replacement-loses-to-auto-resume`.
+**Test.** `programs/program-replacement-loses-to-auto-resume`.

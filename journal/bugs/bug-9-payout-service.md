@@ -6,4 +6,4 @@
 
 **Fix.** It pays only under a wallet prefix, and starts at the oldest retained outcome. Every SDK reports a timeout after `not_leader` or `expired` as `unavailable`.
 
-**Tests.** `clients/payout-service-skips-matches`, `studio/payout-service-exits-in-outage` and `request_that_finds_no_leader_fails_as_unavailable`. The start on a chain older than 24 hours has no test.
+**Tests.** `outcomes/payout-service-skips-matches`, `outcomes/payout-service-exits-in-outage` and `request_that_finds_no_leader_fails_as_unavailable`. The start on a chain older than 24 hours has no test.

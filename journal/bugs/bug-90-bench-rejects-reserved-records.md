@@ -7,4 +7,4 @@
 **Fix.** The history's `ended` event has `reserved_block_count`, which is not 0 only for a match with `reassign` whose lease expired. For that many blocks
 a read may show the ended delegation's lock, and only at its last sequence. The history's version is 3, and earlier ones read as having no reservation.
 
-**Tests.** `accepts_the_lock_of_a_reserved_record_only_at_its_end_sequence_and_in_time` in `crates/checker`, and `stress/bench-rejects-reserved-records`.
+**Tests.** `accepts_the_lock_of_a_reserved_record_only_at_its_end_sequence_and_in_time` in `crates/checker`, and `checks/bench-rejects-reserved-records`.

@@ -23,6 +23,6 @@ In these, the code changed:
 
 | Against the documents | Fix | Case |
 |---|---|---|
-| `stale_delegation` from `revoke` and `extend` named no successor. | Every command looks up the delegation of that error. | `studio/stale-delegation-names-no-successor` |
-| `put KEY` without a value exited with 1. | Each syntax error that a command finds after the parser exits with 2. | `studio/put-without-value-has-wrong-exit-status` |
-| HTTP omitted the program fields of a delegation without one. | They are `null`, and `private_prefixes` is a list. The omission of `private` and the `held_` fields was documented, and stays. So does that of an outcome's `message`, since outcomes must equal those that a release printed. | `studio/http-omits-program-fields` |
+| `stale_delegation` from `revoke` and `extend` named no successor. | Every command looks up the delegation of that error. | `handles/stale-delegation-names-no-successor` |
+| `put KEY` without a value exited with 1. | Each syntax error that a command finds after the parser exits with 2. | `sdks/put-without-value-has-wrong-exit-status` |
+| HTTP omitted the program fields of a delegation without one. | They are `null`, and `private_prefixes` is a list. The omission of `private` and the `held_` fields was documented, and stays. So does that of an outcome's `message`, since outcomes must equal those that a release printed. | `sdks/http-omits-program-fields` |

@@ -9,4 +9,4 @@
 - **Measured.** With four deaths and 20% loss, 9 of 10 rounds took 11.1 to 14.3 s, and one 16.8 s. In five traced rounds, 18 of 20 elections took 0.8 to 1.4 s, about the election timeout, and the others 1.8 and 2.8 s. The last leader then needed 3.1 to 4.3 s.
   Counting the elections toward the TTL could save at most the difference to that leader's grace of 2.4 s, and would leave a healthy executor less than its permitted pause of 3 s after an outage. It was not built.
 - **No bound holds for any number of deaths.** A silent leader is replaced only after a timeout, in which nothing commits, and each successor can die before its first block.
-- **Tests.** `restarted_voter_does_not_disturb_the_election_of_the_others`. The case `known/repeated-elections-delay-revert` shows what remains.
+- **Tests.** `restarted_voter_does_not_disturb_the_election_of_the_others`. The case `leases/repeated-elections-delay-revert` shows what remains.

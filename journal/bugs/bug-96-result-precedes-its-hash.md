@@ -9,4 +9,4 @@
 - **Rejected.** A sync on the publishing node alone binds none of the three voters that may agree on another result. A sync of a voter's own hash before its report saves a round trip,
   but a divergent voter would then refuse the correct result after its restart, which is the documented way to end a dispute. A sync after the commit doubles the time of a block on slow disks.
 - **Cost.** One more round trip between voters per block, and a sync where it is slower than the log's. At a round trip of 400 ms a block takes about 0.8 s. `published-digest` has version 2. A failed write of it stops the node.
-- **Tests.** `digest_is_agreed_only_when_three_voters_have_synced_it`, `digest_of_an_uncommitted_entry_does_not_replace_that_of_a_committed_one`, a check of every publication in the simulator, and the case `consensus/result-precedes-sync-of-its-hash`.
+- **Tests.** `digest_is_agreed_only_when_three_voters_have_synced_it`, `digest_of_an_uncommitted_entry_does_not_replace_that_of_a_committed_one`, a check of every publication in the simulator, and the case `storage/result-precedes-sync-of-its-hash`.

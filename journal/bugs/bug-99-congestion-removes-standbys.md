@@ -17,4 +17,4 @@
 - **Why it was not kept.** It still failed the case. On a lossy link it would lengthen the pause after a silent failure from 1 s to a lease's expiry, and hold back
   the group's checkpoints as long, which makes a rollback larger if both executors then fail.
 - **Idea.** Let one stream's loss count for all streams of its executor. A fix also needs a transport without that backoff, such as a new connection that continues a stream.
-- **Test.** The case `history/lossy-congestion-removes-standbys`, which is expected to fail.
+- **Test.** The case `standbys/lossy-congestion-removes-standbys`, which is expected to fail.

@@ -106,11 +106,11 @@ export async function runCase(clusterOptions, check) {
 
 export const runProgram = promisify(execFile);
 
-/** Compiles the C file `name` of clients/ against the checkout's library. Returns the program's path. */
+/** Compiles the C file `name` of sdks/ against the checkout's library. Returns the program's path. */
 export async function compileProgram(cluster, name) {
   const program = join(dirname(cluster.profilePath), "program");
   const library = resolve("target/release");
-  const source = fileURLToPath(new URL(`../clients/${name}`, import.meta.url));
+  const source = fileURLToPath(new URL(`../sdks/${name}`, import.meta.url));
   await runProgram("cc", [
     source,
     "-pthread",
