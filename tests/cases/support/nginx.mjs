@@ -1,0 +1,38 @@
+/** Runs nginx in front of a cluster. NGINX names the program. */
+import { spawnSync } from "node:child_process";
+import fs from "node:fs";
+import { requestJson, waitUntil } from "./firewall-cluster.mjs";
+
+export const PROXY_URL = "http://127.0.0.1:8088";
+/** The settings that nginx documents for WebSocket. */
+export const WEBSOCKET_SETTINGS =
+  "proxy_http_version 1.1; proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection $connection_upgrade;";
+
+/** `locations` are the directives of the one server. The upstream `voters` has all five voters. */
+export async function startNginx(cluster, locations) {
+  const program = process.env.NGINX ?? "nginx";
+  if (spawnSync(program, ["-v"]).status !== 0)
+    throw new Error(`cannot run ${program}: install nginx, or set NGINX`);
+  const directory = `${cluster.directory}/nginx`;
+  fs.mkdirSync(directory);
+  fs.writeFileSync(
+    `${directory}/nginx.conf`,
+    `daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }
+    http {
+      access_log off;
+      ${["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((name) => `${name}_temp_path ${name};`).join(" ")}
+      map $http_upgrade $connection_upgrade { default upgrade; "" close; }
+      upstream voters { ${cluster.voters.map((voter) => `server ${new URL(voter.http).host};`).join(" ")} }
+      server { listen ${new URL(PROXY_URL).host}; location = /proxy-health { return 200; } ${locations} }
+    }`,
+  );
+  cluster.spawnProcess(
+    [program, "-p", directory, "-c", "nginx.conf", "-e", "stderr"],
+    `${cluster.directory}/logs/nginx.log`,
+  );
+  await waitUntil(
+    "nginx",
+    10000,
+    async () => (await requestJson(`${PROXY_URL}/proxy-health`)).status === 200,
+  );
+}
