@@ -83,6 +83,8 @@ pub const FEED_RETENTION_BLOCKS: u64 = 40;
 pub const MAX_VALIDITY_BLOCKS: u64 = 150;
 /// The same for a commit: 5 minutes, in which the largest one uploads at a quarter of 64 kbit/s.
 pub const MAX_COMMIT_VALIDITY_BLOCKS: u64 = 750;
+/// An executor that renews its lease revokes a delegation whose upload has made no progress for this long.
+pub const MAX_UPLOAD_STALL_BLOCKS: u64 = 150;
 /// The commits of which a voter holds the first parts, per connection.
 pub const MAX_PARTIAL_COMMITS: usize = 8;
 /// A receipt is queryable until this many blocks after its `valid_until_height`: 5 minutes.

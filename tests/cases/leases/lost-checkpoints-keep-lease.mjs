@@ -1,6 +1,6 @@
 /**
  * P4: the path from each executor to the voters drops full-size packets, so no checkpoint arrives.
- * An executor whose checkpoints go unanswered for 12 blocks must lose its lease, and its records must be
+ * Each delegation must commit in small packets, or else its records must be
  * writable within 15 s. Each executor is an independent trial with another value size.
  * Options: --control (the path drops every packet), --cut-clients (also cuts the owner off), --reassign.
  */

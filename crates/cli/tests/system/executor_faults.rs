@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::Result;
 use leasehold_client::{Error, Transaction};
 use leasehold_cluster::{NodeId, Proxies};
-use leasehold_protocol::EndReason;
+use leasehold_protocol::{EndReason, Height};
 
 use crate::support::*;
 
@@ -117,21 +117,35 @@ fn rolls_back_when_an_executor_renews_but_neither_serves_nor_hands_back() {
 }
 
 #[test]
-fn rolls_back_when_only_the_upload_of_checkpoints_is_blocked() {
+fn rolls_back_blocked_uploads_within_15_s_of_a_revoke_or_of_the_executors_pause() {
     run_system(keep_defaults, async |system| {
         let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
-        let block_upload = || {
-            interceptor.set_policy(Policy::DropCheckpoints);
-            Ok(())
-        };
-        check_rollback(system, block_upload).await?;
+        let options = MatchOptions { count: 1, ..place_matches("revoked", EXECUTORS[0]) };
+        let revoked = Matches::start(&system.client, options).await?;
+        let paused = Matches::start(&system.client, place_matches("paused", EXECUTORS[0])).await?;
+        paused.wait_for_progress().await?;
+        interceptor.set_policy(Policy::DropCheckpoints);
+        system.wait_for_blocks(40).await?;
         assert!(!interceptor.list_commits().is_empty());
-        Ok(())
+
+        let revoke_time = Instant::now();
+        assert_eq!(find_revoke_height(system, &revoked.all[0]).await?, None);
+        system.client.revoke(revoked.all[0].handle.get_number()).await?;
+        system.confirm_writable(revoked.all[0].get_counter_key(), revoke_time).await?;
+        revoked.stop_after_rollback().await?;
+
+        for game in &paused.all {
+            assert_eq!(find_revoke_height(system, game).await?, None);
+        }
+        let pause_time = Instant::now();
+        system.pause_node(EXECUTORS[0])?;
+        system.confirm_writable(paused.all[0].get_counter_key(), pause_time).await?;
+        paused.stop_after_rollback().await.map(drop)
     });
 }
 
 #[test]
-fn rolls_back_when_only_large_commits_are_lost() {
+fn rolls_back_after_150_blocks_in_which_only_large_commits_are_lost() {
     run_system(keep_defaults, async |system| {
         let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
         let small = MatchOptions { count: 2, ..place_matches("small", EXECUTORS[0]) };
@@ -140,12 +154,26 @@ fn rolls_back_when_only_large_commits_are_lost() {
         let small = Matches::start(&system.client, small).await?;
         let large = Matches::start(&system.client, large).await?;
         large.wait_for_progress().await?;
-        let fault_time = Instant::now();
+        let fault_height = system.client.get_height().await?;
         interceptor.set_policy(Policy::DropLargeCommits);
-        system.confirm_writable(large.all[0].get_counter_key(), fault_time).await?;
+        let game = &large.all[0];
+        let (revoke_height, revoke_time) = loop {
+            let (time, height) = (Instant::now(), system.wait_for_blocks(1).await?);
+            if let Some(revoke_height) = find_revoke_height(system, game).await? {
+                break (revoke_height, time);
+            }
+            // The blocks in which a lost commit is replaced do not count as stalled.
+            assert!(height < fault_height + 200, "no revoke at height {height}");
+        };
+        assert!(revoke_height >= fault_height + 150, "a revoke at height {revoke_height}");
+        system.confirm_writable(game.get_counter_key(), revoke_time).await?;
         large.stop_after_rollback().await?;
         small.stop_without_reverts().await
     });
+}
+
+async fn find_revoke_height(system: &System, game: &Match) -> Result<Option<Height>> {
+    Ok(system.client.get_delegation(game.handle.get_number()).await?.revoke_height)
 }
 
 #[test]

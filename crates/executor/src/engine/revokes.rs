@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
+use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
     Body, DelegationNumber, Height, PrincipalId, Time, Transaction, UnreachableRevoke,
@@ -18,14 +18,15 @@ use leasehold_protocol::{
 };
 
 use super::Engine;
-use super::checkpoints::upload::MAX_STALL_BLOCKS;
+use super::checkpoints::upload::StallAction;
+use super::ledger::download_monitor::MAX_STALL_BLOCKS;
 use super::revoke_ranges::{NumberRange, get_max_list_length, split_into_ranges};
 use super::state::delegations::DelegationIndex;
 use super::unreachable::REVOKE_RETRY_BLOCKS;
 
 /// Covers any round trip at which a lease can be renewed.
 const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
-/// A delegation that was promoted here more recently may have stalled on its other executor too.
+/// A delegation that stalls sooner after its promotion may have stalled on its other executor too.
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
 /// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
@@ -67,7 +68,7 @@ impl Engine {
             return self.abandon_lease(now);
         }
         let (refused, stalled) =
-            (commits.refusals.take_due_revokes(), commits.upload.take_due_revokes());
+            (commits.refusals.take_due_revokes(), commits.upload.take_due_actions());
         let refused = refused.into_iter().filter_map(|it| self.delegations.find_index(it));
         let cause = "the ledger refuses the checkpoints of these delegations";
         self.send_revokes(refused.collect(), cause, false, now);
@@ -76,12 +77,16 @@ impl Engine {
             self.request_handover(index, now);
         }
         let mut indexes = Vec::new();
-        for (number, is_repeated) in stalled {
+        for (number, action) in stalled {
             let Some(index) = self.delegations.find_index(number) else { continue };
-            let delegation = &self.delegations[index];
-            let is_new = delegation.is_promoted && now - delegation.start_time < MIN_HANDOVER_AGE;
-            if is_repeated || is_new || !self.request_handover(index, now) {
+            let StallAction::Handover { stalled_blocks } = action else {
                 indexes.push(index);
+                continue;
+            };
+            let delegation = &self.delegations[index];
+            let min_age = MIN_HANDOVER_AGE + BLOCK_TIME * stalled_blocks as u32;
+            if !delegation.is_promoted || now - delegation.start_time >= min_age {
+                self.request_handover(index, now);
             }
         }
         let cause = "the checkpoints of these delegations do not reach the ledger";

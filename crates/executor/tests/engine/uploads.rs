@@ -42,16 +42,19 @@ impl Match {
 }
 
 #[test]
-fn ends_only_the_delegation_whose_packets_are_too_large() {
+fn ends_only_the_delegation_whose_packets_are_too_large_for_150_blocks() {
     for byte_count in [1500, 3000, 6000, 12_000, 60_000, 400_000] {
         let mut fixture = Fixture::new();
         let [mut small, mut large] = ["small", "large"].map(|it| Match::start(&mut fixture, it));
         fixture.link.max_request_bytes = Some(1000);
         large.write_bytes(&mut fixture, byte_count);
-        for _ in 0..MAX_LOCKED_BLOCKS {
+        let fault_height = fixture.state.get_height();
+        for _ in 0..200 {
             small.write_bytes(&mut fixture, 8);
             fixture.run_blocks(1);
         }
+        let revoke_height = fixture.get_info(large.assignment).revoke_height;
+        assert!(revoke_height >= Some(fault_height + 150), "{byte_count} bytes: {revoke_height:?}");
         let end = get_end_reason(&fixture, large.assignment);
         assert_eq!(end, Some((EndReason::Revoked, true)), "{byte_count} bytes");
         fixture.run_blocks(10);

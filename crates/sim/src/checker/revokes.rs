@@ -19,6 +19,8 @@ const INCLUSION_BLOCKS: u64 = 3;
 const RECONNECT_BLOCKS: u64 = 20;
 /// A healthy executor needs at most this many blocks for a final checkpoint.
 const HAND_BACK_BLOCKS: u64 = 10;
+/// A delegation with a served writer is revoked only after this many blocks without a checkpoint.
+const MAX_UPLOAD_STALL_BLOCKS: u64 = 150;
 
 /// A writer that its executor has served since `height`, or must have.
 struct ServedWriter {
@@ -214,8 +216,14 @@ impl Checker {
                 *counters.entry("delegation.revoked_after_refusals").or_default() += 1;
                 continue;
             }
-            *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
             let executor = parse_executor_name(&info.executor);
+            if decision_height >= info.committed_height + MAX_UPLOAD_STALL_BLOCKS
+                && self.revokes.has_delay_since(executor, info.committed_height)
+            {
+                *counters.entry("delegation.revoked_after_stall").or_default() += 1;
+                continue;
+            }
+            *counters.entry("delegation.revoked_as_unreachable").or_default() += 1;
             if !self.revokes.has_delay_since(executor, decision_height) {
                 decision_height = decision_height.max(height.saturating_sub(INCLUSION_BLOCKS));
             }

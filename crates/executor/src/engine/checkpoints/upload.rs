@@ -1,18 +1,19 @@
 //! Detects that a delegation's checkpoints no longer reach the ledger although renewals do.
 //!
-//! The executor would hold those records and commit nothing, for as long as the fault lasts. So it
-//! gives that delegation up, and keeps the others.
+//! Its standby may have a better link, and a handover loses nothing. A revoke needs the same link
+//! for its final checkpoint, so it usually reverts, and is the last resort.
 
 use std::collections::BTreeMap;
 
 use leasehold_protocol::DelegationNumber;
-use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
+use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_UPLOAD_STALL_BLOCKS};
 
-use crate::engine::ledger::download_monitor::STALL_BLOCKS;
 use crate::engine::unreachable::REVOKE_RETRY_BLOCKS;
 
+/// Exceeds the time for which an election or a change of the route stops the uploads.
+const HANDOVER_STALL_BLOCKS: u64 = 12;
 /// A revoke has had twice its longest deadline.
-pub(in crate::engine) const MAX_STALL_BLOCKS: u64 = STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
+const ABANDON_STALL_BLOCKS: u64 = MAX_UPLOAD_STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
 /// An expiry during the upload shows that the validity was too short. One after it is more often a
 /// loss, whose first retry should be as quick.
 const INCOMPLETE_EXPIRY_WEIGHT: u32 = 3;
@@ -26,19 +27,24 @@ struct Losses {
     expiry_weight: u32,
 }
 
+#[derive(Clone, Copy)]
+pub(in crate::engine) enum StallAction {
+    Handover { stalled_blocks: u64 },
+    Revoke,
+}
+
 #[derive(Default)]
 pub(in crate::engine) struct UploadMonitor {
     /// Empty unless commits are late.
     losses: BTreeMap<DelegationNumber, Losses>,
-    /// With whether an earlier call of `take_due_revokes` has returned the delegation.
-    due_revokes: BTreeMap<DelegationNumber, bool>,
+    due_actions: BTreeMap<DelegationNumber, StallAction>,
 }
 
 impl UploadMonitor {
     /// The ledger included or refused a checkpoint, so it received one. Or the delegation has left.
     pub fn record_answer(&mut self, number: DelegationNumber) {
         self.losses.remove(&number);
-        self.due_revokes.remove(&number);
+        self.due_actions.remove(&number);
     }
 
     fn borrow_losses(&mut self, number: DelegationNumber) -> &mut Losses {
@@ -53,10 +59,16 @@ impl UploadMonitor {
     pub fn record_stall(&mut self, number: DelegationNumber) {
         let losses = self.borrow_losses(number);
         losses.stalled_blocks += 1;
-        if let Some(excess_blocks) = losses.stalled_blocks.checked_sub(STALL_BLOCKS)
-            && excess_blocks.is_multiple_of(REVOKE_RETRY_BLOCKS)
-        {
-            self.due_revokes.insert(number, excess_blocks > 0);
+        let stalled_blocks = losses.stalled_blocks;
+        let (threshold, action) = match stalled_blocks {
+            MAX_UPLOAD_STALL_BLOCKS.. => (MAX_UPLOAD_STALL_BLOCKS, StallAction::Revoke),
+            HANDOVER_STALL_BLOCKS.. => {
+                (HANDOVER_STALL_BLOCKS, StallAction::Handover { stalled_blocks })
+            }
+            _ => return,
+        };
+        if (stalled_blocks - threshold).is_multiple_of(REVOKE_RETRY_BLOCKS) {
+            self.due_actions.insert(number, action);
         }
     }
 
@@ -76,12 +88,12 @@ impl UploadMonitor {
         1 << weight.saturating_sub(1).min(MAX_VALIDITY_DOUBLINGS)
     }
 
-    pub fn take_due_revokes(&mut self) -> BTreeMap<DelegationNumber, bool> {
-        std::mem::take(&mut self.due_revokes)
+    pub fn take_due_actions(&mut self) -> BTreeMap<DelegationNumber, StallAction> {
+        std::mem::take(&mut self.due_actions)
     }
 
     /// Whether revokes have failed to end a delegation, so that only the lease's expiry can.
     pub fn is_limit_exceeded(&self) -> bool {
-        self.losses.values().any(|losses| losses.stalled_blocks > MAX_STALL_BLOCKS)
+        self.losses.values().any(|losses| losses.stalled_blocks > ABANDON_STALL_BLOCKS)
     }
 }
