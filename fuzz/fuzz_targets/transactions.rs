@@ -31,7 +31,7 @@ fn create_state() -> State {
         principals,
         import_hash: None,
     };
-    let register = Body::Register {
+    let register = Body::Register(Registration {
         executor: "e".into(),
         address: "h:1".into(),
         capacity: 9,
@@ -39,7 +39,7 @@ fn create_state() -> State {
         predecessor: None,
         region: None,
         utilization_percent: 0,
-    };
+    });
     let delegate = Body::Delegate(Delegate {
         private_prefixes: Default::default(),
         name: "m".into(),

@@ -246,7 +246,7 @@ impl Audit<'_> {
 
     /// `sealed_s` is present within the measured window.
     fn follow_groups(&mut self, body: &Body, sealed_s: Option<f64>) {
-        self.has_new_leases |= matches!(body, Body::Register { .. });
+        self.has_new_leases |= matches!(body, Body::Register(_));
         let pairs = self.groups.apply_transaction(body);
         let Some(sealed_s) = sealed_s else { return };
         self.totals.standby_changes.extend(pairs.into_iter().map(|leases| StandbyChange {

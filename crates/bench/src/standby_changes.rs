@@ -28,7 +28,9 @@ impl GroupTracker {
                 changes.iter().filter_map(|change| self.apply_change(*lease, change)).collect()
             }
             Body::Expire(Expiry::Lease(lease))
-            | Body::Register { predecessor: Some(lease), .. } => {
+            | Body::Register(leasehold_protocol::Registration {
+                predecessor: Some(lease), ..
+            }) => {
                 let separate_pair = |group: &mut Group| {
                     let pair = group.pair.take_if(|pair| pair.contains(lease))?;
                     group.epoch.0 += 1;

@@ -12,6 +12,9 @@ use serde::de::{
     SeqAccess, VariantAccess, Visitor,
 };
 
+/// Marks the layout of an added field, and the line of anything that a later release may add.
+pub const ADDED_PREFIX: &str = "added ";
+
 /// Returns the layout of `T`, and adds one line per struct and variant in it to `lines`.
 pub fn trace_type<T: Deserialize<'static>>(lines: &mut BTreeSet<String>) -> String {
     let mut tracer = Tracer::default();
@@ -130,11 +133,23 @@ impl Deserializer<'static> for Probe<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        <V: Visitor<'static>> char unit_struct map identifier ignored_any
+        <V: Visitor<'static>> char map identifier ignored_any
     }
 
     fn is_human_readable(&self) -> bool {
         false
+    }
+
+    /// The only unit struct is the placeholder of a field that `define_layout!` has added.
+    fn deserialize_unit_struct<V: Visitor<'static>>(
+        self,
+        _: &str,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        self.visit_collection(ADDED_PREFIX, |element| match element {
+            Some(probe) => visitor.visit_some(probe),
+            None => visitor.visit_unit(),
+        })
     }
 
     /// A newtype is encoded as its field.
@@ -194,7 +209,22 @@ impl Deserializer<'static> for Probe<'_> {
             visitor,
         );
         if let Some(layout) = layout {
-            self.tracer.lines.insert(format!("{name}{layout}"));
+            // Added fields come last. Each has its own line, so that the released one stays.
+            let added_start = layout.find(&format!(": {ADDED_PREFIX}"));
+            let end = added_start.and_then(|start| layout[..start].rfind(", "));
+            let (released, added) = layout.split_at(end.unwrap_or(layout.len() - 1));
+            self.tracer.lines.insert(format!("{name}{released})"));
+            let mut added = &added[..added.len() - 1];
+            for (index, field) in fields.iter().enumerate().rev() {
+                let Some((rest, layout)) = added.rsplit_once(&format!(", {field}: {ADDED_PREFIX}"))
+                else {
+                    break;
+                };
+                self.tracer
+                    .lines
+                    .insert(format!("{ADDED_PREFIX}{name} {index:02} {field}: {layout}"));
+                added = rest;
+            }
             *self.layout = Some(name.to_owned());
         }
         value
@@ -206,6 +236,15 @@ impl Deserializer<'static> for Probe<'_> {
         variants: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        if name == "ExtensibleOption" {
+            return self.visit_collection("option ", |element| match element {
+                Some(probe) => visitor.visit_enum(Variant { index: 1, probe }),
+                None => {
+                    let probe = Probe { tracer: &mut Tracer::default(), layout: &mut None };
+                    visitor.visit_enum(Variant { index: 0, probe })
+                }
+            });
+        }
         let (key, mut layout) = (type_name::<V::Value>(), None);
         let known_count = self.tracer.variant_counts.get(key).copied().unwrap_or(0);
         let index = known_count % variants.len();

@@ -13,6 +13,8 @@ use std::path::Path;
 
 use serde::Deserialize;
 
+use self::layout::ADDED_PREFIX;
+
 const UPDATE_VARIABLE: &str = "LEASEHOLD_UPDATE_FORMATS";
 
 pub struct Format {
@@ -54,6 +56,12 @@ impl Format {
         self
     }
 
+    /// Pins a member of a set that may grow like an enum.
+    pub fn add_name(mut self, set_name: &str, name: impl Display) -> Self {
+        self.lines.insert(format!("{ADDED_PREFIX}{set_name} {name}"));
+        self
+    }
+
     #[track_caller]
     pub fn assert_pinned(self) {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("pins");
@@ -70,7 +78,15 @@ impl Format {
         let path =
             Path::new(env!("CARGO_MANIFEST_DIR")).join("pins/released").join(&self.file_name);
         let text = fs::read_to_string(&path).expect("the version is released");
-        let is_missing = |line: &&str| !line.starts_with("sample ") && !self.lines.contains(*line);
+        // A variant with one struct is encoded like a variant with that struct's fields.
+        let inline_struct = |line: &String| {
+            let (variant, name) = line.rsplit_once(": ")?;
+            let mut suffixes = self.lines.iter().filter_map(|line| line.strip_prefix(name));
+            Some(format!("{variant}: {}", suffixes.find(|fields| fields.starts_with('('))?))
+        };
+        let mut lines = self.lines.clone();
+        lines.extend(self.lines.iter().filter_map(inline_struct));
+        let is_missing = |line: &&str| !line.starts_with("sample ") && !lines.contains(*line);
         let missing: Vec<_> = text.lines().filter(is_missing).collect();
         assert!(
             missing.is_empty(),
@@ -107,7 +123,9 @@ impl Format {
         };
         let is_lenient = is_released && self.allows_appended_variants;
         let added = (self.lines.difference(&pinned))
-            .filter(|line| !(is_lenient && is_appended_variant(line)))
+            .filter(|line| {
+                !(is_lenient && (is_appended_variant(line) || line.starts_with(ADDED_PREFIX)))
+            })
             .map(|line| format!("\n+ {line}"));
         match removed.chain(added).collect::<String>() {
             changes if changes.is_empty() => Ok(()),

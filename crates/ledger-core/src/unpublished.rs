@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use leasehold_consensus::{AgreedDigest, LogIndex, LogPosition};
 use leasehold_ledger_state::State;
-use leasehold_protocol::{BlockVersion, Height, StateHash};
+use leasehold_protocol::{Height, StateHash};
 
 use crate::{BlockRecord, View};
 
@@ -111,8 +111,7 @@ impl Unpublished {
     /// Returns the next entry for the view. An old log records no hashes, and its states would not
     /// all fit the memory. So its blocks enter the view unconfirmed, and that view serves nobody.
     pub fn pop_entry(&mut self) -> Option<(LogPosition, Option<Arc<BlockRecord>>)> {
-        let is_old =
-            |block: &BlockRecord| !block.effects.get_state().uses_rules_of(BlockVersion::Four);
+        let is_old = |block: &BlockRecord| !block.effects.get_state().get_rules().records_history;
         let entry = self.entries.pop_front_if(|entry| {
             entry.position.index <= self.commit_index
                 && (entry.is_confirmed || entry.block.as_deref().is_none_or(is_old))

@@ -6,9 +6,9 @@ use leasehold_protocol::limits::{
     MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
-    BlockVersion, Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission,
-    Placement, Principal, PrincipalId, PublicKey, SignedTransaction, Transaction,
-    UnreachableReport, UnreachableRevoke, check_limit,
+    Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission, Placement,
+    Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, UnreachableReport,
+    UnreachableRevoke, check_limit,
 };
 
 use crate::State;
@@ -37,7 +37,9 @@ impl State {
             return Err(Error::Expired { valid_until_height, height: height - 1 });
         }
         let max_blocks = match signed.transaction.body {
-            Body::Commit(_) if self.uses_rules_of(BlockVersion::Five) => MAX_COMMIT_VALIDITY_BLOCKS,
+            Body::Commit(_) if self.get_rules().extends_commit_validity => {
+                MAX_COMMIT_VALIDITY_BLOCKS
+            }
             _ => MAX_VALIDITY_BLOCKS,
         };
         if valid_until_height - height > max_blocks {
@@ -119,7 +121,14 @@ impl State {
                 check_limit("utilization_percent", commit.utilization_percent.into(), 100)?;
                 check_batch(commit.checkpoints.iter().map(|checkpoint| checkpoint.delegation))
             }
-            Body::Register { executor, address, capacity, region, utilization_percent, .. } => {
+            Body::Register(leasehold_protocol::Registration {
+                executor,
+                address,
+                capacity,
+                region,
+                utilization_percent,
+                ..
+            }) => {
                 check_limit("utilization_percent", (*utilization_percent).into(), 100)?;
                 region.iter().try_for_each(|name| check_name("region", name))?;
                 check_name("executor name", executor)?;
@@ -146,7 +155,7 @@ impl State {
     }
 
     fn check_duration(&self, block_count: u64) -> Result<(), Error> {
-        if block_count <= MAX_DURATION_BLOCKS || !self.uses_rules_of(BlockVersion::Three) {
+        if block_count <= MAX_DURATION_BLOCKS || !self.get_rules().limits_duration {
             return Ok(());
         }
         let to_seconds = |blocks: u64| (BLOCK_TIME.as_secs_f64() * blocks as f64).round() as u64;
@@ -186,7 +195,7 @@ impl State {
 fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
     let permissions = &principal.permissions;
     let (is_allowed, permission) = match body {
-        Body::Register { .. }
+        Body::Register(_)
         | Body::Commit(_)
         | Body::PublishModel { .. }
         | Body::RevokeUnreachable(_)

@@ -4,7 +4,6 @@
 //! retains the block. The quotas of checkpoints and transactions keep those below three quarters of
 //! `max_state_bytes`. Uncharged payments and the cleanup add at most an eighth each.
 
-use leasehold_protocol::BlockVersion;
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, MAX_CHECKPOINT_COPY_BYTES};
 
 use crate::State;
@@ -40,7 +39,7 @@ impl State {
     /// Lowers a block's quota of `page_count` steps, each of which can copy a page, to what
     /// `max_state_bytes` allows.
     pub(crate) fn limit_page_quota(&self, page_count: usize) -> usize {
-        if !self.uses_rules_of(BlockVersion::Five) {
+        if !self.get_rules().limits_copied_pages {
             return page_count;
         }
         let max_count = self.header.max_state_bytes / 8 / RETAINED_BLOCKS / PAGE_BYTES as u64;

@@ -32,9 +32,8 @@ const _: () =
 pub(crate) const MAX_FAILED_LEASES: usize = 16;
 
 /// A row of [`crate::State`], and shared as that is. `snapshot::sharing` encodes the skipped fields.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Delegation {
-    #[serde(skip)]
     pub lineage: Arc<Lineage>,
     pub assignment: Assignment,
     pub executor: Arc<str>,
@@ -46,7 +45,6 @@ pub struct Delegation {
     pub program_status: Option<Box<ProgramStatus>>,
     pub committed_height: Height,
     pub slots: Arc<[SlotState]>,
-    #[serde(skip)]
     pub contents: Contents,
     pub end: Option<End>,
     pub affinity: Option<Affinity>,
@@ -59,6 +57,16 @@ pub struct Delegation {
     pub has_deleted_temporary: bool,
     pub locality: Locality,
 }
+
+leasehold_protocol::define_layout!(Delegation {
+    released: [assignment, executor, terms] revoke_height [
+        sequence, last_tick, program_status, committed_height, slots, end, affinity, membership,
+        reserved_until, reassignment_count, has_deleted_temporary, locality
+    ],
+    skipped: [lineage, contents],
+    added: [
+    ],
+});
 
 /// Where a delegation's successors and standbys may be.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -95,7 +103,7 @@ impl Delegation {
     }
 
     /// Returns the leases that a successor avoids, since their hosts may be why its program fails.
-    /// Before `BlockVersion::Five`, the program's own errors counted too.
+    /// Without `Rules::avoids_only_host_failures`, the program's own errors counted too.
     pub(crate) fn list_failed_leases(&self, counts_any_error: bool) -> Vec<LeaseId> {
         let is_host_failure =
             |error: &str| counts_any_error || error.starts_with(HOST_FAILURE_PREFIX);
@@ -332,6 +340,7 @@ impl Row for Delegation {
             reassignment_count,
             locality,
             has_deleted_temporary,
+            ..
         } = self;
         let end = (
             end,
@@ -350,6 +359,10 @@ impl Row for Delegation {
             slots,
             contents.get_checksums(),
         );
-        compute_digest(&(lineage.digest, assignment, executor, terms, revoke_height, progress, end))
+        let fields = (lineage.digest, assignment, executor, terms, revoke_height, progress, end);
+        match &self.encode_added_fields()[..] {
+            [] => compute_digest(&fields),
+            added_fields => compute_digest(&(fields, added_fields)),
+        }
     }
 }

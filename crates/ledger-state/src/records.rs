@@ -5,8 +5,8 @@
 //! origin. A lock outlives its delegation until the key changes or cleanup copies the value back.
 
 use leasehold_protocol::{
-    BlockVersion, DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId,
-    RecordIndex, RecordMetadata, RecordSet, Records, UsageKind, Version,
+    DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId, RecordIndex,
+    RecordMetadata, RecordSet, Records, UsageKind, Version,
 };
 use smallvec::SmallVec;
 
@@ -262,7 +262,7 @@ impl State {
     pub(crate) fn store_records(&mut self, writes: &[RecordWrite<'_>]) {
         self.maps.private.release_keys(writes.iter().map(|write| write.key));
         self.remove_record_charges(writes.iter().map(|write| write.key));
-        let is_charged = self.uses_rules_of(BlockVersion::Three);
+        let is_charged = self.get_rules().charges_records;
         let get_payer = |write: &RecordWrite<'_>| write.payer.filter(|_| is_charged);
         self.maps.records.records.set_values(writes.iter().map(|write| {
             let header = encode_value_header(write.version, get_payer(write));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::delegation::Delegation;
 use crate::load::{FleetLoad, RecentReports};
+use crate::rules::Rules;
 use crate::store::{Digest, Row, Table, compute_digest};
 use crate::tables::Maps;
 
@@ -192,12 +193,7 @@ impl State {
 
     /// Takes constant time.
     pub fn get_hash(&self) -> StateHash {
-        let tables =
-            [self.principals.get_digest(), self.leases.get_digest(), self.delegations.get_digest()];
-        let maps: Vec<_> = self.maps.list_maps().iter().map(|(_, map)| map.get_digest()).collect();
-        StateHash(
-            compute_digest(&(crate::snapshot::VERSION, &self.header, tables, maps)).to_le_bytes(),
-        )
+        crate::snapshot::Layout::new(self).compute_hash(self)
     }
 
     /// Returns the hash by which other files and nodes know a genesis or a loaded backup. It is
@@ -213,11 +209,10 @@ impl State {
         self.recorded_hash = Some(StateHash(digest.to_le_bytes()));
     }
 
-    /// Whether the rules that `version` introduced apply to the block in progress. If not, it was
-    /// logged before an upgrade. Such a block must have its original effects, error messages in
-    /// receipts included, and may write only such new state as `snapshot::migration` derives.
-    pub fn uses_rules_of(&self, version: BlockVersion) -> bool {
-        self.header.block_version >= version
+    /// Returns the rules of the block in progress, or else of the last block.
+    #[inline(always)]
+    pub fn get_rules(&self) -> Rules {
+        Rules::new(self.header.block_version)
     }
 
     /// Counts the keys that have a value or a lock.

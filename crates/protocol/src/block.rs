@@ -13,13 +13,19 @@ pub enum BlockVersion {
     Two = 2,
     /// Only in logs of release a5ade5c. Its transactions have version 2.
     Three = 3,
-    /// Only in logs of release 310bec8. It has the layout of version 5, and other rules.
+    /// Only in logs of release 310bec8. Later versions have its layout, and other rules.
     Four = 4,
+    /// Only in logs of release 0.1 (cc5a119c).
     Five = 5,
+    Six = 6,
 }
 
 impl BlockVersion {
-    pub const CURRENT: Self = Self::Five;
+    pub const CURRENT: Self = Self::Six;
+
+    pub fn get_max_transaction_version(self) -> u8 {
+        self as u8 - 1
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,8 +63,9 @@ impl Block {
             [3, fields @ ..] => (BlockVersion::Three, fields),
             [4, fields @ ..] => (BlockVersion::Four, fields),
             [5, fields @ ..] => (BlockVersion::Five, fields),
+            [6, fields @ ..] => (BlockVersion::Six, fields),
             _ => {
-                let message = "the block's format version is not 2, 3, 4 or 5";
+                let message = "the block's format version is not 2 to 6";
                 return Err(Error::Malformed(message.to_owned()));
             }
         };

@@ -7,7 +7,7 @@ use crate::{
     DelegationNumber, GroupInfo, Height, KeyList, LeaseId, PrincipalId, Sequence, SlotIndex,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DelegationInfo {
     pub assignment: Assignment,
     pub name: String,
@@ -41,6 +41,14 @@ pub struct DelegationInfo {
     pub region: Option<String>,
 }
 
+crate::define_layout!(DelegationInfo {
+    released: [assignment, name, owner, executor, terms, revoke_height, committed_sequence,
+        committed_height, slots, end, keys, prefixes, temporary, private_prefixes, group, standby,
+        is_reserved, program_error] region [],
+    added: [
+    ],
+});
+
 impl DelegationInfo {
     pub fn has_program_failed(&self) -> bool {
         self.end.as_ref().is_some_and(|end| end.reason == EndReason::ProgramFailed)
@@ -59,7 +67,7 @@ pub struct Assignment {
 }
 
 /// The owner's settings. A successor inherits them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
     pub end_height: Height,
     pub checkpoint_interval_ms: u32,
@@ -72,6 +80,13 @@ pub struct Terms {
     pub reassigns: bool,
     pub program: Option<crate::ProgramTerms>,
 }
+
+crate::define_layout!(Terms {
+    released: [end_height, checkpoint_interval_ms, weight, closed_slots, has_standby, reassigns]
+        program [],
+    added: [
+    ],
+});
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
@@ -164,7 +179,7 @@ impl SlotState {
 }
 
 /// A live lease.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LeaseInfo {
     pub id: LeaseId,
     pub executor: String,
@@ -184,6 +199,13 @@ pub struct LeaseInfo {
     /// That of the last commit.
     pub utilization_percent: u8,
 }
+
+crate::define_layout!(LeaseInfo {
+    released: [id, executor, address, capacity, delegation_count, capacity_bytes, byte_count,
+        renewal_height, expiry_height, is_draining, is_cordoned] region [utilization_percent],
+    added: [
+    ],
+});
 
 /// Returns the host of a `host:port`.
 pub fn parse_address_host(address: &str) -> &str {

@@ -3,6 +3,7 @@
 //! Serialized types use postcard, so the order of fields and variants is part of the format.
 //! A change needs a new [`wire::WIRE_VERSION`] or [`TRANSACTION_VERSION`].
 
+pub mod added_fields;
 mod block;
 mod budget;
 mod bundle;

@@ -86,35 +86,31 @@ fn transaction_format_is_pinned() {
         .add_sample("delta", encode_delta())
         .add_type::<Transaction>("transaction")
         .assert_pinned();
-    Format::new("transaction", BASE_TRANSACTION_VERSION)
-        .add_type::<Transaction>("transaction")
-        .assert_reads_released();
+    for version in [3, 4] {
+        Format::new("transaction", version)
+            .add_type::<Transaction>("transaction")
+            .assert_reads_released();
+    }
 }
 
 #[test]
-fn only_a_range_revoke_has_transaction_version_4() {
+fn a_block_accepts_the_transaction_versions_from_3_to_its_own() {
     let key = SigningKey::from_seed([7; 32]);
-    let range = Body::RevokeRange {
-        lease: LeaseId(1),
-        owner: PrincipalId(2),
-        height: Height(3),
-        first: DelegationNumber(4),
-        last: DelegationNumber(6),
-        kept: vec![DelegationNumber(5)],
-    };
-    for (body, version, other_version) in [(range, 4, 3), (Body::RevokeLease(LeaseId(1)), 3, 4)] {
-        let (signer, valid_until_height) = (key.get_public_key(), Height(9));
-        let transaction =
-            Transaction { chain_id: CHAIN_ID, signer, valid_until_height, nonce: 1, body };
-        let mut encoding = transaction.sign(&key).encoding.to_vec();
-        assert_eq!(encoding[0], version);
-        let is_valid = |encoding: &[u8], block_version| {
-            SignedTransaction::decode_logged(encoding.to_vec().into(), block_version).is_ok()
+    let (signer, valid_until_height) = (key.get_public_key(), Height(9));
+    let body = Body::RevokeLease(LeaseId(1));
+    let transaction =
+        Transaction { chain_id: CHAIN_ID, signer, valid_until_height, nonce: 1, body };
+    let encoding = transaction.sign(&key).encoding;
+    for (block_version, expected_versions) in [
+        (BlockVersion::Four, &[3][..]),
+        (BlockVersion::Five, &[3, 4]),
+        (BlockVersion::Six, &[3, 4, 5]),
+    ] {
+        let is_accepted = |&version: &u8| {
+            let encoding = [&[version], &encoding[1..]].concat();
+            SignedTransaction::decode_logged(encoding.into(), block_version).is_ok()
         };
-        assert!(is_valid(&encoding, BlockVersion::Five));
-        assert_eq!(is_valid(&encoding, BlockVersion::Four), version == 3);
-        encoding[0] = other_version;
-        assert!(!is_valid(&encoding, BlockVersion::Five));
+        assert_eq!(Vec::from_iter((0..=u8::MAX).filter(is_accepted)), expected_versions);
     }
 }
 

@@ -74,10 +74,20 @@ fn opens_a_deployment_and_a_backup_of_310bec8() -> Result<()> {
     open_deployment("310bec8", 16)
 }
 
+#[test]
+fn continues_a_chain_of_cc5a119c() -> Result<()> {
+    continue_chain("cc5a119c", 17)
+}
+
+#[test]
+fn opens_a_deployment_and_a_backup_of_cc5a119c() -> Result<()> {
+    open_deployment("cc5a119c", 16)
+}
+
 /// The state hash also covers what no command prints.
 #[test]
 fn replays_the_log_of_each_release_to_the_state_of_its_backup() -> Result<()> {
-    for release in ["7770fcd", "a4b9bbc", "a5ade5c", "310bec8"] {
+    for release in ["7770fcd", "a4b9bbc", "a5ade5c", "310bec8", "cc5a119c"] {
         let directory = extract_fixture(release)?;
         let backup = State::read_snapshot(File::open(directory.path().join("chain.backup"))?)?;
         let data_directory = directory.path().join("chain/ledger-1");

@@ -68,7 +68,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     let assignment = fixture.delegate_keys("game", &["game/gold"]).await?;
     let key = fixture.load_key("other-executor");
     let (executor, address) = ("other".to_owned(), "127.0.0.1:1".to_owned());
-    let registration = Body::Register {
+    let registration = Body::Register(leasehold_protocol::Registration {
         executor,
         address,
         capacity: 1,
@@ -76,7 +76,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         predecessor: None,
         region: None,
         utilization_percent: 0,
-    };
+    });
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?
     else {

@@ -199,7 +199,7 @@ fn accepts_nothing_from_a_paused_executor_after_its_revert() {
 async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
     let executor = "scripted".to_owned();
     let address = system.get_node(EXECUTORS[0]).address.clone();
-    let body = Body::Register {
+    let body = Body::Register(leasehold_protocol::Registration {
         executor: executor.clone(),
         address,
         capacity: 10_000,
@@ -207,7 +207,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         predecessor: None,
         region: None,
         utilization_percent: 0,
-    };
+    });
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect
     else {

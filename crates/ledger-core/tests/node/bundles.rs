@@ -9,7 +9,7 @@ use crate::fixture::*;
 
 fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
     for index in 0..count {
-        let body = Body::Register {
+        let body = Body::Register(leasehold_protocol::Registration {
             executor: format!("executor-{index}"),
             address: format!("localhost:{}", index + 1),
             capacity: 10_000,
@@ -17,7 +17,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             predecessor: None,
             region: None,
             utilization_percent: 0,
-        };
+        });
         node.submit_body(EXECUTOR, body);
     }
     node.run_block();

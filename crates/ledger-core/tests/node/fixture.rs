@@ -182,7 +182,7 @@ impl Node {
         let (executor, address) = ("executor-1".to_owned(), "localhost:1".to_owned());
         self.submit_body(
             EXECUTOR,
-            Body::Register {
+            Body::Register(Registration {
                 executor,
                 address,
                 capacity: 10_000,
@@ -190,7 +190,7 @@ impl Node {
                 predecessor: None,
                 region: None,
                 utilization_percent: 0,
-            },
+            }),
         );
         self.run_block();
         let lease = self.get_view().state.iterate_leases().last().unwrap().info.id;

@@ -2,8 +2,8 @@
 
 use leasehold_protocol::limits::{MAX_RECORDS, MAX_REFUNDS};
 use leasehold_protocol::{
-    AddKeys, AdditionStatus, BlockVersion, Effect, Error, KeyAddition, KeyList, LeaseEvent,
-    LeaseInfo, Operation, PrincipalId, RecordIndex, RecordSet, check_limit, decode_operations,
+    AddKeys, AdditionStatus, Effect, Error, KeyAddition, KeyList, LeaseEvent, LeaseInfo, Operation,
+    PrincipalId, RecordIndex, RecordSet, check_limit, decode_operations,
 };
 
 use super::change::{Change, check_permission, join_keys};
@@ -128,7 +128,7 @@ impl PendingBlock {
         let lineage = LineageKey { owner, origin: self.state.find_origin(request.delegation) };
         let number = self.state.find_latest_number(lineage.origin);
         let identity =
-            compute_identity(request).filter(|_| self.state.uses_rules_of(BlockVersion::Four));
+            compute_identity(request).filter(|_| self.state.get_rules().remembers_additions);
         if let Some(earlier) = identity.and_then(|it| self.state.find_addition_request(lineage, it))
             && let Some(effect) = self.state.repeat_add_keys(lineage, request, &earlier)?
         {
@@ -204,7 +204,7 @@ impl PendingBlock {
         released_keys: &[&str],
     ) {
         let lineage = LineageKey::from(row);
-        if !self.state.uses_rules_of(BlockVersion::Four) {
+        if !self.state.get_rules().remembers_additions {
             return released_keys.iter().for_each(|key| self.drop_refunds(row, key));
         }
         let mut deposits = Vec::new();
@@ -292,7 +292,7 @@ fn check_capacity(state: &State, row: &Delegation, addition: &KeyAddition) -> Re
         return Ok(());
     }
     let (executor, capacity_bytes) = (&info.executor, info.capacity_bytes);
-    Err(create_overload_error(match state.uses_rules_of(BlockVersion::Four) {
+    Err(create_overload_error(match state.get_rules().reports_needed_capacity {
         true => format!(
             "with {key:?}, the records on executor {executor:?} would take {byte_count} bytes, \
              and its capacity_bytes is {capacity_bytes}"
@@ -305,7 +305,7 @@ fn check_capacity(state: &State, row: &Delegation, addition: &KeyAddition) -> Re
 /// Returns the capacity that failovers have added to a lease, whose promoted delegations keep the
 /// memory of their replicas. It assumes that they have the mean size.
 fn estimate_promoted_bytes(state: &State, lease: &LeaseInfo) -> u64 {
-    if !state.uses_rules_of(BlockVersion::Five) {
+    if !state.get_rules().counts_promoted_bytes {
         return 0;
     }
     let groups = state.maps.groups.list_primary_groups(lease.id);

@@ -1,8 +1,7 @@
 //! How an administrator takes records back: one delegation at a time, or by a withdrawal.
 
 use leasehold_protocol::{
-    AbandonCause, BlockVersion, Continuation, DelegationNumber, Error, Outcome, Permission,
-    PrincipalId,
+    AbandonCause, Continuation, DelegationNumber, Error, Outcome, Permission, PrincipalId,
 };
 
 use super::PendingBlock;
@@ -22,7 +21,7 @@ impl State {
 
     /// Whether `signer` acts on this delegation as an administrator, and not as its owner.
     pub(super) fn is_administering(&self, signer: PrincipalId, number: DelegationNumber) -> bool {
-        self.uses_rules_of(BlockVersion::Three)
+        self.get_rules().administrators_reclaim
             && self.get_principal(signer).permissions.contains(&Permission::Administer)
             && self.find_info(number, false).is_some_and(|info| info.owner != signer)
     }
@@ -86,7 +85,7 @@ impl PendingBlock {
         if row.is_active()
             && (principal.keys.is_empty() || row.lineage.find_forbidden_key(principal).is_some())
         {
-            if row.revoke_height.is_none() && self.state.uses_rules_of(BlockVersion::Five) {
+            if row.revoke_height.is_none() && self.state.get_rules().indexes_withdrawn_delegations {
                 self.state.maps.indexes.insert_withdrawn(number);
             }
             self.start_revocation(number);

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_machine::{Constraints, Transition};
 use leasehold_protocol::{
-    AbandonCause, BlockVersion, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal,
-    PrincipalId, RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
+    AbandonCause, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal, PrincipalId,
+    RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -118,7 +118,7 @@ impl<'a> Change<'a> {
         let constraints = Constraints {
             keys: &KeyTable::new(self.keys.clone()),
             binding: None,
-            allows_overlapping_transfers: !state.uses_rules_of(BlockVersion::Three),
+            allows_overlapping_transfers: !state.get_rules().refuses_overlapping_transfers,
             allows_credits: true,
             temporary: None,
             has_version,
@@ -129,7 +129,7 @@ impl<'a> Change<'a> {
         // Only growth moves the charge, so a principal at its quota can still update records.
         // The signer's usage must not show whether a record that it may not read has grown.
         let viewer = state.get_principal_viewer(self.signer);
-        let may_hide = state.uses_rules_of(BlockVersion::Five) && state.has_private_records();
+        let may_hide = state.get_rules().hides_private_growth && state.has_private_records();
         let choose_payer = |((key, old), value): ((_, &RecordView<'_>), Option<&[u8]>)| {
             let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);
             let is_hidden = may_hide && state.hides_record(key, old, viewer);
@@ -197,12 +197,12 @@ impl PendingBlock {
     pub(super) fn abandon_conflicts(&mut self, signer: PrincipalId, conflicts: Conflicts) {
         for (number, mut keys) in conflicts {
             let row = self.get_row(number);
-            if self.state.uses_rules_of(BlockVersion::Five) {
+            if self.state.get_rules().redacts_locked_keys {
                 // Several keys can have the same `redact_locked_key`.
                 let mut seen_keys = BTreeSet::new();
                 keys.retain(|key| seen_keys.insert(key.clone()));
             }
-            if self.state.uses_rules_of(BlockVersion::Five)
+            if self.state.get_rules().protects_resumable_private_records
                 && self.state.is_restricted(&row, self.state.get_principal_viewer(signer))
             {
                 self.state.maps.private.start_withholding(&row);

@@ -11,9 +11,9 @@ use leasehold_protocol::limits::{
 };
 use leasehold_protocol::prefetch::{prefetch_counts, prefetch_shared};
 use leasehold_protocol::{
-    BlockVersion, Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId,
-    PrincipalId, RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits,
-    check_limit, iterate_credits,
+    Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId, PrincipalId,
+    RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit,
+    iterate_credits,
 };
 
 use super::PendingBlock;
@@ -51,7 +51,7 @@ impl CommitContext {
             version: pack_version(state.get_height(), index),
             max_delegation_bytes: state.get_parameters().budget.get_max_delegation_bytes(),
             models: state.maps.models.get_slot_models(lease),
-            accepts_fences: state.uses_rules_of(BlockVersion::Five),
+            accepts_fences: state.get_rules().accepts_fence_checkpoints,
         }
     }
 }
@@ -135,7 +135,7 @@ impl PendingBlock {
         let context = CommitContext::new(&self.state, commit.lease, self.get_next_index());
         // The followers of version 3 tried the models from the start of the block first.
         let is_current = |prepared: &PreparedCommit| {
-            prepared.context == context || !self.state.uses_rules_of(BlockVersion::Four)
+            prepared.context == context || !self.state.get_rules().uses_latest_models
         };
         let mut prepared = prepared.filter(is_current).into_iter().flat_map(|it| it.checkpoints);
         commit.checkpoints.iter().map(move |checkpoint| {

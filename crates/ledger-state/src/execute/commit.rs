@@ -1,8 +1,8 @@
 //! The `Commit` transaction: a lease's renewal and its checkpoints.
 
 use leasehold_protocol::{
-    AbandonCause, BlockVersion, Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error,
-    LeaseEvent, Outcome, TransactionId,
+    AbandonCause, Checkpoint, Commit, Continuation, Effect, EndReason, Ending, Error, LeaseEvent,
+    Outcome, TransactionId,
 };
 
 use super::PendingBlock;
@@ -54,7 +54,7 @@ impl PendingBlock {
         }
 
         self.has_new_drain |= is_draining && !info.is_draining;
-        let has_utilization = self.state.uses_rules_of(BlockVersion::Four);
+        let has_utilization = self.state.get_rules().records_utilization;
         let value_growth = accepted.iter().map(|(_, prepared)| prepared.value_growth).sum();
         self.update_lease_row(lease, |lease| {
             if has_utilization {
@@ -93,7 +93,7 @@ impl PendingBlock {
                 (EndReason::Finished, Continuation::Terminal(outcome))
             }
             Ending::TimedOut => (EndReason::TimedOut, Continuation::Terminal(Outcome::TimedOut)),
-            Ending::ProgramFailed(message) if self.state.uses_rules_of(BlockVersion::Four) => {
+            Ending::ProgramFailed(message) if self.state.get_rules().stores_program_errors => {
                 self.state.update_charged_row(number, |row| {
                     row.program_status.get_or_insert_default().error = Some(message.clone());
                 });

@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::{
-    BlockVersion, DelegationNumber, Error, PrincipalId, RecordCredit, decode_balance,
-    encode_balance, iterate_credits,
+    DelegationNumber, Error, PrincipalId, RecordCredit, decode_balance, encode_balance,
+    iterate_credits,
 };
 
 use super::PendingBlock;
@@ -35,7 +35,7 @@ impl State {
         signer: PrincipalId,
         operations: &[u8],
     ) -> Result<(), Error> {
-        if !self.uses_rules_of(BlockVersion::Five) {
+        if !self.get_rules().checks_final_credits {
             return Ok(());
         }
         let mut totals = BTreeMap::new();
@@ -76,7 +76,7 @@ impl PendingBlock {
             }
         }
         let growth = self.state.header.usage.get_total_bytes().saturating_sub(old_bytes);
-        if growth > 0 && self.state.uses_rules_of(BlockVersion::Five) {
+        if growth > 0 && self.state.get_rules().limits_quota_reserve {
             self.state.use_credit_reserves(owner, growth);
         }
     }
@@ -84,7 +84,7 @@ impl PendingBlock {
     /// Leaves a credit to a large record to a later block, if this one has used its payment quota.
     /// Returns whether it did.
     fn queue_final_credit(&mut self, row: &Delegation, key: &str, amount: u64) -> bool {
-        if self.payment_quota > 0 || amount == 0 || !self.state.uses_rules_of(BlockVersion::Five) {
+        if self.payment_quota > 0 || amount == 0 || !self.state.get_rules().queues_final_credits {
             return false;
         }
         let key = &self.state.resolve_credit_target(key).to_owned();

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    BlockVersion, Effect, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, Height,
-    LeaseEvent, LeaseId, PromotedMember,
+    Effect, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, Height, LeaseEvent,
+    LeaseId, PromotedMember,
 };
 
 use super::PendingBlock;
@@ -48,8 +48,7 @@ impl PendingBlock {
             GroupAction::Attach(candidate)
                 if is_primary
                     && candidate != lease
-                    && (group.standby.is_none()
-                        || self.state.uses_rules_of(BlockVersion::Four)) =>
+                    && (group.standby.is_none() || self.state.get_rules().replaces_standbys) =>
             {
                 self.state.get_live_lease(candidate)?;
                 self.set_standby(group, Some(candidate));
@@ -59,7 +58,7 @@ impl PendingBlock {
                 self.promote_standby(group, false)
             }
             GroupAction::Switch if group.standby == Some(lease) => {
-                if self.state.uses_rules_of(BlockVersion::Five) {
+                if self.state.get_rules().checks_switch_capacity {
                     self.check_switch(&group, lease)?;
                 }
                 self.promote_standby(group, true)
@@ -110,7 +109,7 @@ impl PendingBlock {
         groups.retain(|group| group.allows_remote_standby == allows_remote_standby);
         let max_count = self.state.leases.len().saturating_sub(1).clamp(1, BASE_GROUP_COUNT);
         let lease = self.state.find_lease(primary);
-        let Some(lease) = lease.filter(|_| self.state.uses_rules_of(BlockVersion::Four)) else {
+        let Some(lease) = lease.filter(|_| self.state.get_rules().scales_group_count) else {
             return (groups, max_count);
         };
         let member_count: u32 = groups.iter().map(|group| group.member_count).sum();
@@ -178,11 +177,11 @@ impl PendingBlock {
         }
         let (groups, open_count) =
             self.list_open_groups(group.primary, group.allows_remote_standby);
-        let is_current = self.state.uses_rules_of(BlockVersion::Four);
+        let is_scaled = self.state.get_rules().scales_group_count;
         // One spare group keeps a count near a threshold from opening and ending a stream in turn.
-        let kept_count = if is_current { open_count + 1 } else { BASE_GROUP_COUNT };
+        let kept_count = if is_scaled { open_count + 1 } else { BASE_GROUP_COUNT };
         for surplus in groups.iter().skip(kept_count) {
-            if surplus.member_count == 0 && (is_current || surplus.id == group.id) {
+            if surplus.member_count == 0 && (is_scaled || surplus.id == group.id) {
                 self.end_group(surplus);
             }
         }

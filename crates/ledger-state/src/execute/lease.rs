@@ -2,8 +2,9 @@
 
 use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
-    BlockVersion, Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry,
-    Height, LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, SignedTransaction, Transaction,
+    Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height,
+    LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, Registration, SignedTransaction,
+    Transaction,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -81,11 +82,12 @@ impl PendingBlock {
     pub(super) fn apply_register(
         &mut self,
         (principal, key): (PrincipalId, PublicKey),
-        executor: &str,
-        (address, region): (&str, Option<&str>),
-        (capacity, capacity_bytes, utilization_percent): (u32, u64, u8),
-        predecessor: Option<LeaseId>,
+        registration: &Registration,
     ) -> Result<Effect, Error> {
+        let Registration { capacity, capacity_bytes, predecessor, utilization_percent, .. } =
+            *registration;
+        let Registration { executor, address, .. } = registration;
+        let region = registration.region.as_deref();
         let parameters = self.state.header.parameters;
         // Any other lease is ignored, because a refusal would leave the executor without one.
         let predecessor = predecessor.filter(|&id| {
@@ -97,7 +99,7 @@ impl PendingBlock {
         }
         region.map_or(Ok(()), |name| self.state.maps.executors.check_region_count(name))?;
         let id = LeaseId(self.state.header.last_lease_id + 1);
-        if self.state.uses_rules_of(BlockVersion::Three) {
+        if self.state.get_rules().claims_executor_names {
             self.state.claim_executor_name(executor, principal, id)?;
         }
         if let Some(predecessor) = predecessor {
@@ -156,7 +158,7 @@ impl PendingBlock {
             Expiry::Lease(lease) => {
                 let info = &self.state.get_live_lease(lease)?.info;
                 // Only the leader knows whether the TTL has passed in time.
-                let expiry_height = match self.state.uses_rules_of(BlockVersion::Five) {
+                let expiry_height = match self.state.get_rules().expires_silent_leases {
                     true => info.expiry_height.min(info.renewal_height + MIN_SILENT_BLOCKS),
                     false => info.expiry_height,
                 };

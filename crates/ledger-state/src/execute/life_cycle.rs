@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::{BLOCK_TIME, FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
-    AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, End, EndReason,
-    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState,
-    Terms,
+    AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
+    Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState, Terms,
 };
 
 use super::PendingBlock;
@@ -39,7 +38,7 @@ impl PendingBlock {
         }
         row.membership = row.terms.has_standby.then(|| self.join_group(&row));
         self.announce_owner(lease, owner);
-        let is_paced = self.state.uses_rules_of(BlockVersion::Three);
+        let is_paced = self.state.get_rules().paces_grants;
         self.update_lease_row(lease, |lease| {
             lease.info.byte_count += row.get_value_bytes();
             lease.protected_count += u32::from(row.is_protected());
@@ -75,7 +74,7 @@ impl PendingBlock {
         let origin = predecessor.assignment.origin;
         let (assignment, executor) = self.assign_lease(lease, Some(origin));
         let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
-        let skipped_ms = match self.state.uses_rules_of(BlockVersion::Five) {
+        let skipped_ms = match self.state.get_rules().postpones_ticks_after_restore {
             true => {
                 self.state.count_skipped_blocks(predecessor.committed_height)
                     * BLOCK_TIME.as_millis() as u64
@@ -107,12 +106,12 @@ impl PendingBlock {
             has_deleted_temporary: false,
             locality: Locality {
                 failed_leases: predecessor
-                    .list_failed_leases(!self.state.uses_rules_of(BlockVersion::Five)),
+                    .list_failed_leases(!self.state.get_rules().avoids_only_host_failures),
                 ..predecessor.locality.with_placement(placement)
             },
         });
         self.state.maps.archive.record_successor(assignment);
-        if self.state.uses_rules_of(BlockVersion::Five)
+        if self.state.get_rules().records_recoveries
             && predecessor.end.as_ref().is_some_and(|end| end.is_reverted)
         {
             self.state.maps.archive.record_recovery(assignment);
@@ -185,8 +184,7 @@ impl PendingBlock {
             Continuation::Terminal(_) if row.assignment.origin == number && !end.is_reverted => {
                 // Recent states hold large values this long anyway, and a new delegation of their
                 // keys meanwhile shares them instead of copying.
-                let is_kept =
-                    row.contents.is_split() && self.state.uses_rules_of(BlockVersion::Three);
+                let is_kept = row.contents.is_split() && self.state.get_rules().retains_split_rows;
                 (Task::Archive, end.height + if is_kept { FEED_RETENTION_BLOCKS } else { 0 })
             }
             Continuation::Successor(_) if !end.is_reverted && !self.keeps_moved_row(row) => {
@@ -209,7 +207,7 @@ impl PendingBlock {
     fn keeps_moved_row(&self, row: &Delegation) -> bool {
         let recovery_height = self.state.maps.archive.find_recovery_height(row.assignment.origin);
         let quotas = [self.state.get_quota(row.lineage.owner), self.state.get_chain_quota()];
-        !self.state.uses_rules_of(BlockVersion::Five)
+        !self.state.get_rules().limits_retention_after_recovery
             || (recovery_height.is_some_and(|it| self.get_height() <= it + RESUMABLE_BLOCKS)
                 && quotas.iter().all(|quota| quota.get_free_bytes() > 0))
     }

@@ -95,21 +95,22 @@ impl State {
         let mut state = Self { recorded_hash: None, ..self.clone() };
         state.header.block_version = version;
         state.header.height += 1;
-        if version >= BlockVersion::Four {
+        let rules = state.get_rules();
+        if rules.records_history {
             state.header.history_digest = Digest::from_le_bytes(self.get_hash().0);
         }
-        if version >= BlockVersion::Five {
+        if rules.skips_lost_ids {
             state.skip_lost_ids();
         }
         state.maps.models.index_models();
-        if state.uses_rules_of(BlockVersion::Four) {
+        if rules.summarizes_fleet_load {
             state.fleet = FleetLoad::new(&state).into();
         }
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         pending.parent = Some(self.clone());
-        if !self.uses_rules_of(BlockVersion::Three) && version >= BlockVersion::Three {
-            pending.start_version_3();
+        if !self.get_rules().fits_default_limits && rules.fits_default_limits {
+            pending.fit_default_limits();
         }
         if self.get_height() == self.chain.start_height {
             self.iterate_leases().for_each(|lease| pending.end_lease(lease.info.id));
@@ -218,19 +219,13 @@ impl PendingBlock {
         self.request_rebalancing();
         self.continue_settlements();
         self.run_cleanup();
-        if self.state.uses_rules_of(BlockVersion::Four) {
+        if self.state.get_rules().records_history {
             let digest = &mut self.state.header.history_digest;
             *digest = self.log.extend_digest(*digest);
         }
         let block = Block { sealed_unix_ms, ..self.block };
         let parent = self.parent.expect("a block has a parent");
         (self.state.clone(), block, BlockEffects::new(parent, self.state, self.log))
-    }
-
-    /// Initializes the state that blocks of version 2 do not maintain. It runs once per chain,
-    /// before the transactions of the first block of version 3.
-    fn start_version_3(&mut self) {
-        self.fit_default_limits();
     }
 
     fn get_next_index(&self) -> u32 {
@@ -275,7 +270,7 @@ impl PendingBlock {
     /// Blocks before version 4 have no bundles.
     fn create_part(&self, signed: &SignedTransaction) -> Part {
         let part = Part::from(signed);
-        Part { lease: part.lease.filter(|_| self.state.uses_rules_of(BlockVersion::Four)), ..part }
+        Part { lease: part.lease.filter(|_| self.state.get_rules().bundles_commits), ..part }
     }
 
     fn charge_transaction(&mut self, signed: &SignedTransaction, receipt: Receipt) {
@@ -319,7 +314,7 @@ impl PendingBlock {
             return Err(error.clone());
         }
         let receipt = Receipt { height: self.get_height(), index: self.get_next_index(), result };
-        let payer = signer.filter(|_| self.state.uses_rules_of(BlockVersion::Three));
+        let payer = signer.filter(|_| self.state.get_rules().charges_receipts);
         let stored = StoredReceipt { payer, receipt };
         self.state.insert_receipt(signed, &stored);
         Ok(stored.receipt)
@@ -352,23 +347,8 @@ impl PendingBlock {
             Body::CloseSlots { delegation, slots } => {
                 self.apply_close_slots(signer, *delegation, *slots)
             }
-            Body::Register {
-                executor,
-                address,
-                capacity,
-                capacity_bytes,
-                predecessor,
-                region,
-                utilization_percent,
-            } => {
-                let signer = (signer, transaction.signer);
-                self.apply_register(
-                    signer,
-                    executor,
-                    (address, region.as_deref()),
-                    (*capacity, *capacity_bytes, *utilization_percent),
-                    *predecessor,
-                )
+            Body::Register(registration) => {
+                self.apply_register((signer, transaction.signer), registration)
             }
             Body::Reconfigure { lease, changes } => self.apply_reconfiguration(*lease, changes),
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),

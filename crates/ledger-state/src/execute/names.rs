@@ -1,6 +1,6 @@
 //! Repeated `Delegate` requests.
 
-use leasehold_protocol::{BlockVersion, Delegate, Effect, Error, PrincipalId};
+use leasehold_protocol::{Delegate, Effect, Error, PrincipalId};
 
 use crate::State;
 use crate::store::{Digest, compute_digest};
@@ -18,7 +18,7 @@ fn compute_key_digest(owner: PrincipalId, request: &Delegate) -> Digest {
 impl State {
     /// Covers all of `request` but its hints for the choice of an executor, which a retry may change.
     pub(super) fn compute_request_digest(&self, owner: PrincipalId, request: &Delegate) -> Digest {
-        if !self.uses_rules_of(BlockVersion::Four) {
+        if !self.get_rules().digests_whole_requests {
             return compute_key_digest(owner, request);
         }
         let mut terms = Delegate { affinity: None, ..request.clone() };

@@ -1,8 +1,8 @@
 //! An owner's transactions on existing delegations. Each named delegation succeeds or fails alone.
 
 use leasehold_protocol::{
-    AbandonCause, Assignment, BlockVersion, Continuation, DelegationNumber, Effect, End, EndReason,
-    Error, Height, LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, Terms,
+    AbandonCause, Assignment, Continuation, DelegationNumber, Effect, End, EndReason, Error,
+    Height, LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, Terms,
 };
 
 use super::PendingBlock;
@@ -29,9 +29,9 @@ impl PendingBlock {
             Effect::Resumed(results) => results.first().and_then(|it| it.as_ref().err()),
             _ => None,
         };
-        match error
-            .filter(|_| delegation_count == 1 && self.state.uses_rules_of(BlockVersion::Five))
-        {
+        match error.filter(|_| {
+            delegation_count == 1 && self.state.get_rules().refuses_failed_single_requests
+        }) {
             Some(error) => Err(error.clone()),
             None => Ok(effect),
         }
@@ -137,8 +137,7 @@ impl PendingBlock {
 
     /// Returns the delegation that continues `number` after moves, which its owner cannot foresee.
     fn follow_moves(&self, number: DelegationNumber) -> DelegationNumber {
-        let max_count =
-            if self.state.uses_rules_of(BlockVersion::Five) { MAX_FOLLOWED_MOVES } else { 0 };
+        let max_count = if self.state.get_rules().follows_moves { MAX_FOLLOWED_MOVES } else { 0 };
         let find_next = |&number: &_| match self.state.find_info(number, false)?.end? {
             End {
                 reason: EndReason::Moved, continuation: Continuation::Successor(next), ..

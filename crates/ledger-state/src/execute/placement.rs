@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use leasehold_protocol::{
-    Affinity, BlockVersion, DelegationNumber, Error, HOST_FAILURE_PREFIX, LeaseId, Placement,
+    Affinity, DelegationNumber, Error, HOST_FAILURE_PREFIX, LeaseId, Placement,
 };
 
 use super::ranking::{Candidate, LeaseRanking, Pool, Size};
@@ -178,7 +178,7 @@ impl PendingBlock {
         let request = PlacementRequest::new(&placement);
         let search = Search { excludes_predecessor: true, ..Search::for_successor(&request, &row) };
         // Otherwise a program that no host can load would move for ever, with its records locked.
-        let excludes_failed = self.state.uses_rules_of(BlockVersion::Five)
+        let excludes_failed = self.state.get_rules().avoids_only_host_failures
             && row.get_program_error().is_some_and(|it| it.starts_with(HOST_FAILURE_PREFIX));
         if excludes_failed && search.failed_leases.len() >= MAX_FAILED_LEASES {
             return None;

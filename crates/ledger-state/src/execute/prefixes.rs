@@ -1,9 +1,7 @@
 //! How a `Delegate` takes its prefixes.
 
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_RECORDS};
-use leasehold_protocol::{
-    BlockVersion, Delegate, Error, KeyIdentity, KeyTable, PrincipalId, check_limit,
-};
+use leasehold_protocol::{Delegate, Error, KeyIdentity, KeyTable, PrincipalId, check_limit};
 
 use super::change::add_conflict;
 use super::settlement::Prerequisites;
@@ -90,7 +88,7 @@ impl State {
                 let is_temporary =
                     |it: &Delegation| it.lineage.temporary.find_prefix(key).is_some();
                 let is_live = (view.value.is_some() && !view.holder.is_some_and(is_temporary))
-                    || !self.uses_rules_of(BlockVersion::Four);
+                    || !self.get_rules().settles_prefix_keys;
                 if !is_live || self.is_unsettled(&view) {
                     unsettled_keys.push(key.to_owned());
                 }
@@ -106,7 +104,7 @@ impl State {
             }
             // A held credit creates its record before the prefix locks it.
             let credited = self.iterate_held_keys(prefix).take_while(|key| key.starts_with(prefix));
-            for key in credited.filter(|_| self.uses_rules_of(BlockVersion::Four)) {
+            for key in credited.filter(|_| self.get_rules().settles_prefix_keys) {
                 if unsettled_keys.len() >= MAX_UNSETTLED_KEYS {
                     break;
                 }
@@ -130,7 +128,7 @@ impl PendingBlock {
         let key_count = claim.count_keys().saturating_sub(ITEMS_PER_WRITE as usize);
         if key_count > 0
             && self.prefix_key_count >= BLOCK_PREFIX_KEYS
-            && self.state.uses_rules_of(BlockVersion::Four)
+            && self.state.get_rules().limits_prefix_keys
         {
             return Err(create_overload_error(format!(
                 "the block has taken its limit of {BLOCK_PREFIX_KEYS} keys under prefixes"

@@ -2,8 +2,8 @@
 
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{
-    BlockVersion, Effect, Error, LeaseEvent, Permission, Principal, PrincipalChange, PrincipalId,
-    PrincipalInfo, check_limit,
+    Effect, Error, LeaseEvent, Permission, Principal, PrincipalChange, PrincipalId, PrincipalInfo,
+    check_limit,
 };
 
 use super::PendingBlock;
@@ -97,7 +97,7 @@ impl PendingBlock {
         let loses_prefix =
             |change: &_| matches!(change, PrincipalChange::Withdraw(Permission::Write(_)));
         let is_withdrawal = changed.principal.keys.is_empty() || changes.iter().any(loses_prefix);
-        if is_withdrawal && self.state.uses_rules_of(BlockVersion::Three) {
+        if is_withdrawal && self.state.get_rules().revokes_on_withdrawal {
             self.state.maps.indexes.start_withdrawal(changed.id);
         }
         let id = changed.id;

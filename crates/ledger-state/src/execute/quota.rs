@@ -8,8 +8,8 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use leasehold_protocol::{
-    BlockVersion, Body, Effect, Error, Parameters, PrincipalId, Quota, QuotaChange,
-    SignedTransaction, Usage, UsageKind, iterate_credits,
+    Body, Effect, Error, Parameters, PrincipalId, Quota, QuotaChange, SignedTransaction, Usage,
+    UsageKind, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -116,7 +116,7 @@ impl PendingBlock {
             usage.get_total_bytes() + row.count_charged_bytes()
                 <= u64::saturating_add(limit_bytes, compute_reserve_bytes(limit_bytes))
         };
-        !self.state.uses_rules_of(BlockVersion::Five) || quotas.into_iter().all(has_room)
+        !self.state.get_rules().limits_quota_reserve || quotas.into_iter().all(has_room)
     }
 
     pub(super) fn apply_quota_change(&mut self, change: &QuotaChange) -> Result<Effect, Error> {

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use leasehold_protocol::{
-    Affinity, BlockVersion, Height, KeyList, LeaseId, LeaseInfo, count_grant_bytes,
-};
+use leasehold_protocol::{Affinity, Height, KeyList, LeaseId, LeaseInfo, count_grant_bytes};
 
 use super::affinity::{AFFINITY_SET_SIZE, AffinityOrders};
 use crate::load::{FleetLoad, Load, MODERATE_LOAD, PERCENT};
@@ -166,7 +164,7 @@ impl LeaseRanking {
 
     pub fn remove_lease(&mut self, state: &State, lease: &Lease) {
         // For the followers of version 3, an ended lease kept its position until the next block.
-        if state.uses_rules_of(BlockVersion::Four) {
+        if state.get_rules().unranks_ended_leases {
             self.iterate_pools(&lease.info)
                 .for_each(|pool| pool.orders.remove_lease(lease.info.id));
         }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use leasehold_protocol::{BlockVersion, Height, LeaseEvent, LeaseId};
+use leasehold_protocol::{Height, LeaseEvent, LeaseId};
 
 use super::PendingBlock;
 use super::projection::{ProjectedGroup, Projection};
@@ -36,7 +36,7 @@ impl PendingBlock {
     pub(super) fn request_rebalancing(&mut self) {
         let (state, height) = (&self.state, self.get_height());
         let is_due = height.0.is_multiple_of(ROUND_BLOCKS);
-        if !(is_due || self.has_new_drain) || !state.uses_rules_of(BlockVersion::Four) {
+        if !(is_due || self.has_new_drain) || !state.get_rules().rebalances_leases {
             return;
         }
         let mut regions = state.group_serving_leases();
@@ -135,7 +135,7 @@ impl<'a> Round<'a> {
     /// Whether the ledger would accept a switch of `group` to `target` after the planned ones.
     fn has_room(&self, target: LeaseId, group: &ProjectedGroup) -> bool {
         let planned = self.planned_sizes.get(&target).copied().unwrap_or_default();
-        !self.state.uses_rules_of(BlockVersion::Five)
+        !self.state.get_rules().checks_switch_capacity
             || (self.state.find_lease(target))
                 .is_some_and(|it| it.has_room(planned + self.state.measure_group(group.id)))
     }

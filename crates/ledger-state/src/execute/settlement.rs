@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 
 use leasehold_protocol::limits::{MAX_RECORDS, MAX_REFUNDS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
-    BlockVersion, CreditHold, DelegationNumber, Error, KeyList, Operation, Outcome, Principal,
-    PrincipalId, TemporaryRecords, check_credits, check_limit, decode_operations,
+    CreditHold, DelegationNumber, Error, KeyList, Operation, Outcome, Principal, PrincipalId,
+    TemporaryRecords, check_credits, check_limit, decode_operations,
 };
 
 use super::change::{Change, Conflicts, check_permission};
@@ -58,7 +58,7 @@ pub(super) fn decode_refunds(
         Operation::Credit { record, target, amount } if usize::from(record) < keys.len() => {
             temporary.check_payment(target, 0)?;
             let resolved = temporary.resolve_target(target);
-            let target = if state.uses_rules_of(BlockVersion::Five) {
+            let target = if state.get_rules().resolves_refund_targets_late {
                 check_permission(owner, Some(resolved).filter(|key| !owner.may_write(key)))?;
                 // It may fund the refunds of a temporary target, so `pay_refunds` resolves it.
                 target
@@ -75,7 +75,7 @@ pub(super) fn decode_refunds(
 impl State {
     /// Returns the payments that the next block may make without a charge.
     pub(super) fn get_payment_quota(&self) -> usize {
-        if self.uses_rules_of(BlockVersion::Four) { BLOCK_PAYMENTS } else { usize::MAX }
+        if self.get_rules().meters_payments { BLOCK_PAYMENTS } else { usize::MAX }
     }
 
     /// Whether abandoning the delegation would change any record.
@@ -103,7 +103,7 @@ impl PendingBlock {
     pub(super) fn meter_payments<T>(&mut self, step: impl FnOnce(&mut Self) -> T) -> T {
         let old_page_count = self.rewritten_page_count;
         let result = step(self);
-        if self.state.uses_rules_of(BlockVersion::Five) {
+        if self.state.get_rules().meters_rewritten_pages {
             let page_count = self.rewritten_page_count - old_page_count;
             self.payment_quota = self.payment_quota.saturating_sub(page_count);
         }
@@ -112,7 +112,7 @@ impl PendingBlock {
 
     /// Follows the outcome of `row`.
     pub(super) fn start_settlement(&mut self, row: &Delegation, outcome: &Outcome) {
-        let has_current_rules = self.state.uses_rules_of(BlockVersion::Four);
+        let has_current_rules = self.state.get_rules().meters_payments;
         if matches!(outcome, Outcome::Finished { .. }) {
             // A finish refunds only the additions that its executor never applied.
             let pending = row.lineage.additions.iter().filter(|_| has_current_rules);
@@ -164,7 +164,7 @@ impl PendingBlock {
         prerequisites: &Prerequisites,
         change: &Change<'_>,
     ) -> Result<(), Error> {
-        if !self.state.uses_rules_of(BlockVersion::Four) {
+        if !self.state.get_rules().meters_payments {
             self.abandon_conflicts(change.signer, prerequisites.conflicts.clone());
             return Ok(());
         }
@@ -216,7 +216,7 @@ impl PendingBlock {
         let deposits = pending.into_iter().flat_map(|payments| payments.deposits).collect();
         let (mut credits, funded) = self.delete_temporary_records(row, &mut refunds);
         // An absent source under a prefix has been free since the outcome.
-        let has_current_rules = self.state.uses_rules_of(BlockVersion::Five);
+        let has_current_rules = self.state.get_rules().skips_freed_refund_sources;
         let views = self.state.read_views(refunds.iter().map(|refund| &*refund.source));
         let are_held = Vec::from_iter(views.iter().map(|view| {
             !has_current_rules || view.holder.is_some_and(|it| it.get_number() == row.get_number())
@@ -262,7 +262,7 @@ impl PendingBlock {
         let owner = row.lineage.owner;
         self.payment_quota = self.payment_quota.saturating_sub(deposits.len());
         apply_credits(self);
-        if self.state.uses_rules_of(BlockVersion::Five) {
+        if self.state.get_rules().funds_chained_refunds {
             deposits.iter().for_each(|deposit| self.log.push_write(&deposit.target));
             for (key, amount) in fund_chained_refunds(&refunds, &deposits) {
                 self.pay_credit(owner, row.lineage.temporary.resolve_target(key), amount);
@@ -281,7 +281,7 @@ impl PendingBlock {
     pub(super) fn apply_waiting_credits(&mut self, origin: DelegationNumber) {
         self.log.settled_origins.push(origin);
         // Only a prefix makes a list longer than `MAX_RECORDS`.
-        let max_count = match self.state.uses_rules_of(BlockVersion::Four) {
+        let max_count = match self.state.get_rules().meters_payments {
             true => self.payment_quota.min(MAX_RECORDS),
             false => usize::MAX,
         };

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use leasehold_protocol::{
-    BlockVersion, Delegate, DelegationNumber, Error, KeyList, KeyTable, Operation, Remainder,
-    TemporaryRecords, decode_balance, decode_operations, iterate_credits,
+    Delegate, DelegationNumber, Error, KeyList, KeyTable, Operation, Remainder, TemporaryRecords,
+    decode_balance, decode_operations, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -39,7 +39,7 @@ pub(super) fn check_own_payments(request: &Delegate, keys: &KeyList) -> Result<(
 impl State {
     /// A remainder has no declared amount, so each payment needs the permission for its target.
     fn may_pay_remainder(&self, row: &Delegation, remainder: &Remainder) -> bool {
-        !self.uses_rules_of(BlockVersion::Five)
+        !self.get_rules().checks_remainder_permission
             || self.get_principal(row.lineage.owner).may_write(&remainder.target)
     }
 
@@ -56,7 +56,7 @@ impl State {
 
     /// Returns the record that a credit to `key` reaches through the remainders of all delegations.
     pub(super) fn resolve_credit_target<'a>(&'a self, key: &'a str) -> &'a str {
-        let depth = if self.uses_rules_of(BlockVersion::Five) { MAX_REMAINDER_DEPTH } else { 1 };
+        let depth = if self.get_rules().follows_remainder_chains { MAX_REMAINDER_DEPTH } else { 1 };
         let find_next = |key: &&str| self.find_remainder_target(self.find_prefix_owner(key)?, key);
         std::iter::successors(Some(key), find_next).take(1 + depth).last().unwrap_or(key)
     }
@@ -101,7 +101,7 @@ impl PendingBlock {
     /// name `origin`, which has its outcome.
     pub(super) fn forward_held_credit(&mut self, origin: DelegationNumber, key: &str) {
         let state = &self.state;
-        if state.uses_rules_of(BlockVersion::Five)
+        if state.get_rules().follows_remainder_chains
             && let Some(row) = state.find_delegation(state.find_latest_number(origin))
             && let Some(target) = state.find_remainder_target(row, key).map(str::to_owned)
             && let Some(HeldCredit { payer, amount }) = state.find_held_credit(key)

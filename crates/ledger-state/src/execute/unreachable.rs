@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use leasehold_protocol::{
-    Assignment, BlockVersion, DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId,
-    PrincipalId, Token, UnreachableReport, UnreachableRevoke,
+    Assignment, DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId, PrincipalId, Token,
+    UnreachableReport, UnreachableRevoke,
 };
 
 use super::PendingBlock;
@@ -37,7 +37,7 @@ impl PendingBlock {
                     return Ok(Effect::Batch { failures: Vec::new() });
                 }
                 let assignments: Vec<_> = self.iterate_unrevoked(lease, owner).collect();
-                if !assignments.is_empty() && self.state.uses_rules_of(BlockVersion::Four) {
+                if !assignments.is_empty() && self.state.get_rules().merges_unreachable_reports {
                     self.reported_owners.insert((lease, owner));
                 }
                 assignments
@@ -93,7 +93,7 @@ impl PendingBlock {
 
     /// A promotion keeps `start_height`, although the new executor has not seen the delegation.
     fn is_promoted_after(&self, number: DelegationNumber, height: Height) -> bool {
-        self.state.uses_rules_of(BlockVersion::Five)
+        self.state.get_rules().spares_promoted_delegations
             && self.get_row(number).membership.is_some_and(|it| it.promotion_height > height)
     }
 

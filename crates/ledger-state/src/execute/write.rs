@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    BlockVersion, Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, PrincipalId,
-    RecordSet, Sequence, Terms, check_limit,
+    Delegate, DelegationNumber, Effect, Error, KeyList, KeyTable, PrincipalId, RecordSet, Sequence,
+    Terms, check_limit,
 };
 
 use super::change::{Change, Evaluation, check_permission, join_keys};
@@ -174,7 +174,7 @@ impl PendingBlock {
             },
         )?;
 
-        if self.state.uses_rules_of(BlockVersion::Three) {
+        if self.state.get_rules().counts_transferred_bytes {
             for (number, byte_count) in transfers {
                 let transfer = |row: &mut Delegation| row.contents.transferred_bytes += byte_count;
                 self.state.update_charged_row(number, transfer);
@@ -184,8 +184,7 @@ impl PendingBlock {
         self.state.store_locks(&table, assignment.origin);
         self.state.insert_prefixes(&table, assignment.origin);
         self.state.maps.private.count_prefixes(&request.private_prefixes, 1);
-        let has_writes =
-            !change.written.is_empty() || !self.state.uses_rules_of(BlockVersion::Three);
+        let has_writes = !change.written.is_empty() || !self.state.get_rules().tracks_used_names;
         let lineage_digest = self.state.compute_request_digest(owner, request);
         let entry = NameEntry { origin: assignment.origin, lineage_digest, has_writes };
         self.state.insert_name(owner, name, &entry);

@@ -5,7 +5,7 @@
 
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
-    AdditionStatus, BlockVersion, DelegationNumber, Error, KeyList, RecordIndex, ReturnCause,
+    AdditionStatus, DelegationNumber, Error, KeyList, RecordIndex, ReturnCause,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,7 +78,7 @@ impl State {
     }
 
     pub(crate) fn record_deposit_target(&mut self, lineage: LineageKey, target: &str) {
-        if self.uses_rules_of(BlockVersion::Five) {
+        if self.get_rules().tracks_deposit_targets {
             let key = encode_key(lineage, &Subject::DepositTarget(target));
             self.insert_charged(&ADDITION_HISTORY, &key, &());
         }
@@ -116,7 +116,7 @@ impl State {
         keys: &KeyList,
         addition: u32,
     ) -> usize {
-        if !self.uses_rules_of(BlockVersion::Five) || !self.has_addition_history(lineage) {
+        if !self.get_rules().tracks_deposit_targets || !self.has_addition_history(lineage) {
             return 0;
         }
         for key in keys.iter() {

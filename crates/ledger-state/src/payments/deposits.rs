@@ -4,7 +4,7 @@
 //! held, until a checkpoint either includes it or declines the addition. `Maps::deposit_totals` is
 //! the sum of these deposits by target.
 
-use leasehold_protocol::{BlockVersion, DelegationNumber};
+use leasehold_protocol::DelegationNumber;
 use serde::{Deserialize, Serialize};
 
 use super::{DEPOSIT_TOTALS, HeldCredit, LineageKey, PENDING_PAYMENTS, Payment};
@@ -79,7 +79,7 @@ impl State {
     ) {
         for Payment { target, amount, .. } in &payments.deposits {
             let (key, map) = (target.as_bytes(), &DEPOSIT_TOTALS);
-            if self.uses_rules_of(BlockVersion::Five) {
+            if self.get_rules().indexes_deposits {
                 let addition = encode_tuple(&[lineage.origin.0, payments.addition.into()]);
                 let entry = [encode_index_prefix(key), addition.to_vec()].concat();
                 match sign > 0 {

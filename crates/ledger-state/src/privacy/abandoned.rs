@@ -3,9 +3,7 @@
 //! Its row outlasts its outcome. An owner that has delegated or deleted a secret since must not find
 //! it in the old checkpoint, nor its key in the outcome.
 
-use leasehold_protocol::{
-    AbandonCause, BlockVersion, Continuation, DelegationInfo, Outcome, Query,
-};
+use leasehold_protocol::{AbandonCause, Continuation, DelegationInfo, Outcome, Query};
 
 use super::{Viewer, is_readable_by_token};
 use crate::State;
@@ -50,7 +48,7 @@ impl State {
     /// Returns what the outcome of `holder` names when a request locks `key`. That is public, and
     /// the key may stay private, so a private prefix stands for its keys.
     pub(crate) fn redact_locked_key<'a>(&self, holder: &'a Delegation, key: &'a str) -> &'a str {
-        if !self.uses_rules_of(BlockVersion::Five) || holder.is_locking() {
+        if !self.get_rules().redacts_locked_keys || holder.is_locking() {
             return key;
         }
         holder.lineage.private_prefixes.iter().find(|prefix| key.starts_with(prefix)).unwrap_or(key)

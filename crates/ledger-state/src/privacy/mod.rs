@@ -8,9 +8,9 @@ mod abandoned;
 mod withholding;
 
 use leasehold_protocol::{
-    Access, BlockVersion, Body, CommittedState, DelegationInfo, DelegationNumber, Error,
-    KeyIdentity, KeyList, KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex,
-    RecordSet, Records, Token, decode_operations, iterate_credits,
+    Access, Body, CommittedState, DelegationInfo, DelegationNumber, Error, KeyIdentity, KeyList,
+    KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex, RecordSet, Records, Token,
+    decode_operations, iterate_credits,
 };
 
 use crate::State;
@@ -132,7 +132,7 @@ impl<'a> Exposure<'a> {
             | Body::RevokeRange { .. }
             | Body::Close(_)
             | Body::CloseSlots { .. }
-            | Body::Register { .. }
+            | Body::Register(_)
             | Body::Expire(_)
             | Body::Administer { .. }
             | Body::Cordon { .. }
@@ -367,7 +367,7 @@ impl State {
         claim: &str,
     ) -> Result<(), Error> {
         let overlaps = |prefix: &&str| prefix.starts_with(claim) || claim.starts_with(prefix);
-        if self.uses_rules_of(BlockVersion::Five)
+        if self.get_rules().protects_resumable_private_records
             && !holder.is_locking()
             && self.is_restricted(holder, self.get_principal_viewer(signer))
             && let Some(prefix) = holder.lineage.private_prefixes.iter().find(overlaps)

@@ -7,7 +7,6 @@ use leasehold_protocol::{
 };
 
 use super::*;
-use crate::state::{Chain, Header};
 use crate::tables::Maps;
 use crate::tables::names::NameEntry;
 use crate::tables::receipts::StoredReceipt;
@@ -15,7 +14,7 @@ use crate::tables::tasks::Task;
 use crate::usage::Account;
 
 /// Shows the framing, the pages, the encoding of a record, and the state hash.
-fn encode_first_state() -> io::Result<Vec<u8>> {
+fn create_first_state() -> io::Result<State> {
     let mut writer = ImportWriter::new(Vec::new())?;
     writer.write_record("key", b"value")?;
     let import = writer.finish()?;
@@ -26,18 +25,41 @@ fn encode_first_state() -> io::Result<Vec<u8>> {
         principals: vec![Principal { name: "admin".to_owned(), keys, permissions }],
         import_hash: Some(compute_hash(&import[..])?),
     };
+    State::from_genesis(&genesis, Some(&mut &import[..]))
+}
+
+fn encode_state(state: &State) -> Vec<u8> {
     let mut snapshot = Vec::new();
-    State::from_genesis(&genesis, Some(&mut &import[..]))?.write_snapshot(&mut snapshot)?;
-    Ok(snapshot)
+    state.write_snapshot(&mut snapshot).unwrap();
+    snapshot
 }
 
 #[test]
 fn state_format_is_pinned() {
-    let names: Vec<_> = Maps::default().list_maps().into_iter().map(|(name, _)| name).collect();
-    Format::new("state", VERSION)
-        .add_sample("first state", encode_first_state().unwrap())
-        .add_text("maps", names.join(" "))
-        .add_text("tasks", format!("{:?}", Task::ALL))
+    let first_state = create_first_state().unwrap();
+    let mut format = Format::new("state", VERSION)
+        .add_sample("first state", encode_state(&first_state))
+        .add_sample("second state", encode_state(&first_state.begin_block().finish(0).0));
+    for (name, _) in Maps::default().list_maps() {
+        format = format.add_name("map", name);
+    }
+    for (index, task) in Task::ALL.iter().enumerate() {
+        format = format.add_name("task", format!("{index:02} {task:?}"));
+    }
+    add_stored_types(format).allow_appended_variants().assert_pinned();
+    add_stored_types(Format::new("state", 3)).assert_reads_released();
+}
+
+#[test]
+fn maps_have_distinct_names_and_sections() {
+    let maps = Maps::default();
+    let names = std::collections::BTreeSet::from_iter(maps.list_maps().iter().map(|map| map.0));
+    assert_eq!(names.len(), maps.list_maps().len());
+    assert!(names.len() <= SECTION_HEADER.into());
+}
+
+fn add_stored_types(format: Format) -> Format {
+    format
         .add_type::<(Chain, Header, StateHash)>("header")
         .add_type::<PrincipalInfo>("principal")
         .add_type::<Lease>("lease")
@@ -51,6 +73,4 @@ fn state_format_is_pinned() {
         .add_type::<crate::payments::AdditionRequest>("addition_history")
         .add_type::<OutcomeEntry>("outcomes")
         .add_type::<StoredReceipt>("receipts")
-        .allow_appended_variants()
-        .assert_pinned();
 }

@@ -1,11 +1,13 @@
 //! The serialization of a state.
 //!
-//! After `MAGIC` and the format version come [`frames`]. The first has the header and the state
-//! hash. The reader recomputes the hash from the contents, which also detects a missing frame.
+//! After `MAGIC` and the format version come [`frames`]. The first has the header, the state hash
+//! and the maps' names. The reader recomputes the hash from the contents, which also detects a
+//! missing frame.
 
 #[cfg(test)]
 mod format_test;
 mod frames;
+mod layout;
 pub(crate) mod migration;
 mod sharing;
 
@@ -18,16 +20,19 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::frames::{Frame, read_frame, read_frames, write_last_frame, write_section};
+pub(crate) use self::layout::Layout;
+use self::layout::VERSION_3_MAP_NAMES;
 use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
+use crate::state::{Chain, Header};
 use crate::store::{ByteMap, Digest, Page, Row, Table};
 use crate::{Lease, State};
 
 const MAGIC: [u8; 7] = *b"LSHDSTA";
 /// The state hash covers it.
-pub(crate) const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
-/// The lower sections are the pages of the maps, in the order of `Maps::list_maps`.
+/// The lower sections are the pages of the maps, in the order of `Layout::maps`.
 const SECTION_HEADER: u8 = 128;
 const SECTION_PRINCIPALS: u8 = 129;
 const SECTION_LEASES: u8 = 130;
@@ -68,16 +73,22 @@ impl State {
     /// Writes in chunks of about 1 MiB from the calling thread alone, so that it does not compete
     /// with the execution of blocks.
     pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
-        output.write_all(&[&MAGIC[..], &[VERSION]].concat())?;
-        let header = (self.chain, &self.header, self.get_hash());
-        write_rows(&mut output, SECTION_HEADER, [header].iter())?;
+        let layout = Layout::new(self);
+        output.write_all(&[&MAGIC[..], &[layout.version]].concat())?;
+        let header = (self.chain, &self.header, layout.compute_hash(self));
+        if layout.version == 3 {
+            write_rows(&mut output, SECTION_HEADER, [header].iter())?;
+        } else {
+            let names = Vec::from_iter(layout.maps.iter().map(|&(name, _)| name));
+            write_rows(&mut output, SECTION_HEADER, [(header, names)].iter())?;
+        }
         write_rows(&mut output, SECTION_PRINCIPALS, self.principals.iterate_rows())?;
         write_rows(&mut output, SECTION_LEASES, self.leases.iterate_rows())?;
         let (rows, mut encoder) = (self.delegations.iterate_rows(), RowEncoder::default());
         write_section(&mut output, SECTION_DELEGATIONS, rows, |row, frame| {
             encoder.encode_row(row, frame);
         })?;
-        for (section, (_, map)) in (0..).zip(self.maps.list_maps()) {
+        for (section, (_, map)) in (0..).zip(layout.maps) {
             write_section(&mut output, section, map.iterate_pages(), Page::encode)?;
         }
         write_last_frame(&mut output)?;
@@ -90,7 +101,14 @@ impl State {
         let mut prefix = [0; MAGIC.len() + 1];
         input.read_exact(&mut prefix)?;
         match prefix.strip_prefix(&MAGIC) {
-            Some([VERSION]) => read_state(&mut input),
+            Some([VERSION]) => {
+                let (header, names): (_, Vec<String>) = read_header(&mut input)?;
+                read_state(&mut input, header, &Vec::from_iter(names.iter().map(String::as_str)))
+            }
+            Some([3]) => {
+                let header = read_header(&mut input)?;
+                read_state(&mut input, header, &VERSION_3_MAP_NAMES)
+            }
             Some([2]) => migration::read_version_2(&mut input),
             Some([1]) => migration::read_version_1(&mut input),
             Some([version]) => Err(to_io_error(format!(
@@ -109,10 +127,16 @@ fn write_rows<'a, R: Serialize + 'a>(
     write_section(output, section, rows, |row, frame| append_value(frame, row))
 }
 
-fn read_state(input: &mut impl Read) -> io::Result<State> {
-    let (chain, header, expected_hash) = read_header(input)?;
+fn read_state(
+    input: &mut impl Read,
+    (chain, header, expected_hash): (Chain, Header, StateHash),
+    names: &[&str],
+) -> io::Result<State> {
     let mut state = State::new(chain, header);
-    let names: Vec<_> = state.maps.list_maps().into_iter().map(|(name, _)| name).collect();
+    let maps = state.maps.list_maps();
+    if let Some(name) = names.iter().find(|&&name| maps.iter().all(|map| map.0 != name)) {
+        return Err(to_io_error(format!("the snapshot has the unknown table {name:?}")));
+    }
     let mut pages: Vec<_> = names.iter().map(|_| Pages::default()).collect();
     let map_count = names.len();
     let decode_elements = move |section, input: &[u8]| {

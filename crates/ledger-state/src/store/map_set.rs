@@ -27,8 +27,8 @@ impl MapSet for ByteMap {
     }
 }
 
-/// Defines a struct whose fields all implement [`MapSet`], and implements that for it. The names and
-/// the order of the fields are part of the snapshot format.
+/// Defines a struct whose fields all implement [`MapSet`], and implements that for it. The name of
+/// a `ByteMap` field is unique among all sets, and is part of the state hash and the snapshot.
 macro_rules! define_map_set {
     ($(#[$attribute:meta])* struct $name:ident {
         $($(#[$field_attribute:meta])* $visibility:vis $field:ident: $type:ty,)*

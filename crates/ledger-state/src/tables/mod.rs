@@ -54,7 +54,7 @@ pub const CHARGED_MAPS: &[&[ChargedMap]] = &[
 ];
 
 impl Maps {
-    /// Returns each map with its name, in the order of the snapshot's sections.
+    /// Returns each map with its name.
     pub fn list_maps(&self) -> Vec<(&'static str, &ByteMap)> {
         let mut maps = Vec::with_capacity(size_of::<Self>() / size_of::<ByteMap>());
         self.append_maps("", &mut maps);

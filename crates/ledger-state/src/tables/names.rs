@@ -5,7 +5,7 @@
 //! name stays in `used_names` until its owner retires a prefix of it, which refuses all names
 //! with that prefix in one entry.
 
-use leasehold_protocol::{BlockVersion, DelegationNumber, Error, PrincipalId, UsageKind};
+use leasehold_protocol::{DelegationNumber, Error, PrincipalId, UsageKind};
 use serde::{Deserialize, Serialize};
 
 use super::tasks::Task;
@@ -101,7 +101,7 @@ impl State {
         let entry: Option<NameEntry> = self.maps.names.names.get_decoded(&key);
         self.remove_charged(&NAMES, &key);
         if entry.is_some_and(|entry| entry.has_writes)
-            && self.uses_rules_of(BlockVersion::Three)
+            && self.get_rules().tracks_used_names
             && self.find_retired_prefix(owner, name).is_none()
         {
             self.insert_charged(&USED_NAMES, &key, &());

@@ -1,9 +1,7 @@
 //! The feed of outcomes, which retains each for `OUTCOME_RETENTION_BLOCKS`.
 
 use leasehold_protocol::limits::OUTCOME_RETENTION_BLOCKS;
-use leasehold_protocol::{
-    Answer, BlockVersion, Counter, Error, Outcome, OutcomeEntry, PrincipalId, UsageKind,
-};
+use leasehold_protocol::{Answer, Counter, Error, Outcome, OutcomeEntry, PrincipalId, UsageKind};
 
 use super::tasks::Task;
 use crate::State;
@@ -61,7 +59,7 @@ impl State {
         table.owner_outcomes.remove_tuple(&[owner.0.into(), cursor]);
         self.remove_charged(&OUTCOMES, subject);
         self.header.last_dropped_cursor = cursor;
-        if self.uses_rules_of(BlockVersion::Three) {
+        if self.get_rules().attributes_dropped_outcomes {
             self.maps.outcomes.dropped_outcomes.insert_encoded(&encode_owner(owner), &cursor);
         } else {
             self.header.last_unattributed_cursor = cursor;

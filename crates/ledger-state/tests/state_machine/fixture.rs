@@ -88,7 +88,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
 }
 
 pub fn create_register(executor: &str, capacity: u32) -> Body {
-    Body::Register {
+    Body::Register(Registration {
         executor: executor.to_owned(),
         address: "127.0.0.1:1".to_owned(),
         capacity,
@@ -96,12 +96,12 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         predecessor: None,
         region: None,
         utilization_percent: 0,
-    }
+    })
 }
 
 pub fn create_located_register(executor: &str, host: u32, region_name: Option<&str>) -> Body {
     let mut body = create_register(executor, 100_000);
-    let Body::Register { address, region, .. } = &mut body else { unreachable!() };
+    let Body::Register(Registration { address, region, .. }) = &mut body else { unreachable!() };
     (*address, *region) = (format!("host-{host}:1"), region_name.map(str::to_owned));
     body
 }

@@ -265,7 +265,7 @@ fn spreads_standbys_evenly_over_other_hosts_and_ends_inherited_groups() {
 fn promotes_the_standby_when_the_primarys_executor_restarts() {
     let mut pair = Pair::new();
     let mut register = create_register("first", 100);
-    let Body::Register { predecessor, .. } = &mut register else { unreachable!() };
+    let Body::Register(Registration { predecessor, .. }) = &mut register else { unreachable!() };
     *predecessor = Some(pair.primary);
     pair.ledger.submit(EXECUTOR, register).unwrap();
     assert_eq!((pair.get_info().assignment.lease, pair.get_info().end), (pair.standby, None));
@@ -339,7 +339,7 @@ fn addition_may_use_the_capacity_that_a_failover_grants() {
     let mut ledger = Ledger::new();
     for name in ["first", "second"] {
         let mut body = create_register(name, 10);
-        let Body::Register { capacity_bytes, .. } = &mut body else { unreachable!() };
+        let Body::Register(Registration { capacity_bytes, .. }) = &mut body else { unreachable!() };
         *capacity_bytes = 1000;
         ledger.submit(EXECUTOR, body).unwrap();
     }

@@ -333,7 +333,7 @@ fn registration_expires_only_a_live_predecessor_of_the_same_principal() {
     ledger.submit(ADMINISTRATOR, Body::Administer { principal: "other".into(), changes }).unwrap();
     let register = |executor: &str, dead_lease| {
         let mut body = create_register(executor, 10);
-        if let Body::Register { predecessor, .. } = &mut body {
+        if let Body::Register(Registration { predecessor, .. }) = &mut body {
             *predecessor = Some(dead_lease);
         }
         body

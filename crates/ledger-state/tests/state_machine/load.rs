@@ -47,7 +47,9 @@ impl Fleet {
     fn add_executor(&mut self, host: u32) {
         let name = format!("executor-{}", self.ledger.healthy_leases.last().map_or(0, |it| it.0));
         let mut registration = create_located_register(&name, host, None);
-        let Body::Register { utilization_percent, .. } = &mut registration else { unreachable!() };
+        let Body::Register(Registration { utilization_percent, .. }) = &mut registration else {
+            unreachable!()
+        };
         *utilization_percent = 1;
         let Ok(Effect::Registered { lease, .. }) =
             self.run_block(vec![(EXECUTOR, registration)]).remove(0)

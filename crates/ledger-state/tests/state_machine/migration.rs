@@ -32,7 +32,7 @@ fn decode_fixture<T: serde::de::DeserializeOwned>(file: &[u8]) -> T {
 }
 
 /// A failure means that a layout changed without its migration, or that a new rule or new state
-/// applies to old blocks: see `State::uses_rules_of`.
+/// applies to old blocks: see `Rules`.
 fn replay_and_compare(file: &[u8]) {
     let mut state = Ledger::new().state;
     for (empty_block_count, block, snapshot) in load_steps(file) {
@@ -143,6 +143,6 @@ fn old_formats_are_refused_once_the_chain_has_a_current_block() {
         let mut ledger = Ledger::new();
         ledger.advance_blocks(1);
         let error = ledger.state.apply_block(&block).err().unwrap();
-        assert!(error.to_string().contains("follows one of version 5"), "{error}");
+        assert!(error.to_string().contains("follows one of version 6"), "{error}");
     }
 }

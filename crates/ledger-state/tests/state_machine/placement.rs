@@ -113,7 +113,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
         let (executor, address) = (record_count.to_string(), "host:1".to_owned());
         (
             EXECUTOR,
-            Body::Register {
+            Body::Register(Registration {
                 executor,
                 address,
                 capacity: 1000,
@@ -121,7 +121,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 predecessor: None,
                 region: None,
                 utilization_percent: 0,
-            },
+            }),
         )
     };
     ledger.submit_all(vec![register(2), register(6)]);
@@ -172,7 +172,7 @@ fn keeps_each_client_on_few_executors_of_different_hosts_and_the_load_even() {
     let mut ledger = Ledger::new();
     let register = |index: u64| {
         let mut body = create_register(&format!("executor-{index}"), 100_000);
-        let Body::Register { address, .. } = &mut body else { unreachable!() };
+        let Body::Register(Registration { address, .. }) = &mut body else { unreachable!() };
         *address = format!("host-{}:{index}", index / 10);
         (EXECUTOR, body)
     };

@@ -199,7 +199,7 @@ impl RequestGenerator {
 
     fn create_registration(&mut self, lease: Option<LeaseId>) -> Body {
         let mut body = create_register(&self.choose_executor(), self.random.random_range(3..30));
-        if let Body::Register { address, predecessor, region, .. } = &mut body {
+        if let Body::Register(Registration { address, predecessor, region, .. }) = &mut body {
             *region = self.choose_region();
             (*address, *predecessor) =
                 (format!("host-{}:1", self.random.random_range(0..4)), lease);

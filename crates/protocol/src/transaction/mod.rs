@@ -20,9 +20,8 @@ use crate::{
     SigningKey, TransactionId, UnreachableReport, UnreachableRevoke, check_limit,
 };
 
-pub const TRANSACTION_VERSION: u8 = 4;
-/// Version 4 only adds [`Body::RevokeRange`]. Every other body keeps this version, and thus its ID.
-pub const BASE_TRANSACTION_VERSION: u8 = 3;
+/// Versions 3 and 4 have the same layout, with fewer bodies and without the added fields.
+pub const TRANSACTION_VERSION: u8 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -65,19 +64,7 @@ pub enum Body {
         delegation: DelegationNumber,
         slots: u64,
     },
-    Register {
-        executor: String,
-        address: String,
-        capacity: u32,
-        /// The limit on `LeaseInfo::byte_count`.
-        capacity_bytes: u64,
-        /// A lease whose process is known to be dead. If it is live and the signer's principal
-        /// registered it, it expires first.
-        predecessor: Option<LeaseId>,
-        region: Option<String>,
-        /// As in `Commit`.
-        utilization_percent: u8,
-    },
+    Register(Registration),
     /// Signed with the key that registered the lease.
     Commit(Commit),
     Expire(Expiry),
@@ -126,7 +113,7 @@ pub enum Body {
     },
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delegate {
     pub name: String,
     pub keys: KeyList,
@@ -154,6 +141,14 @@ pub struct Delegate {
     pub program: Option<crate::ProgramTerms>,
 }
 
+crate::define_layout!(Delegate {
+    released: [name, keys, prefixes, temporary, private_prefixes, unlocked_keys, operations,
+        refunds, placement, duration_blocks, checkpoint_interval_ms, weight, has_standby, reassigns,
+        affinity] program [],
+    added: [
+    ],
+});
+
 impl Delegate {
     pub fn count_items(&self) -> usize {
         self.keys.len()
@@ -164,6 +159,29 @@ impl Delegate {
             + crate::iterate_credits(&self.refunds).count()
     }
 }
+
+/// The request for a new lease.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Registration {
+    pub executor: String,
+    pub address: String,
+    pub capacity: u32,
+    /// The limit on `LeaseInfo::byte_count`.
+    pub capacity_bytes: u64,
+    /// A lease whose process is known to be dead. If it is live and the signer's principal
+    /// registered it, it expires first.
+    pub predecessor: Option<LeaseId>,
+    pub region: Option<String>,
+    /// As in `Commit`.
+    pub utilization_percent: u8,
+}
+
+crate::define_layout!(Registration {
+    released: [executor, address, capacity, capacity_bytes, predecessor] region
+        [utilization_percent],
+    added: [
+    ],
+});
 
 /// Locks more keys for the latest delegation with this one's name. The other fields are as in
 /// [`Delegate`], except that a transfer's target and a refund's source may also be a key in
@@ -250,7 +268,7 @@ impl Body {
             Self::Resume { .. } => TransactionKind::Resume,
             Self::Close(_) => TransactionKind::Close,
             Self::CloseSlots { .. } => TransactionKind::CloseSlots,
-            Self::Register { .. } => TransactionKind::Register,
+            Self::Register(_) => TransactionKind::Register,
             Self::Commit(_) => TransactionKind::Commit,
             Self::Expire(Expiry::Reassign(_)) => TransactionKind::Reassign,
             Self::Reconfigure { .. } => TransactionKind::Reconfigure,
@@ -291,7 +309,7 @@ impl Body {
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: None, .. })
             | Self::CloseSlots { .. }
             | Self::Expire(Expiry::Revoked { .. }) => 1,
-            Self::Register { .. }
+            Self::Register(_)
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }
             | Self::SetQuota(_)
@@ -316,18 +334,11 @@ impl Transaction {
         self.encode_with(|_| [0; SIGNATURE_BYTES])
     }
 
-    fn get_version(&self) -> u8 {
-        match self.body {
-            Body::RevokeRange { .. } => TRANSACTION_VERSION,
-            _ => BASE_TRANSACTION_VERSION,
-        }
-    }
-
     fn encode_with(
         self,
         sign: impl FnOnce(&[u8; 32]) -> [u8; SIGNATURE_BYTES],
     ) -> SignedTransaction {
-        let mut encoding = encode_value(&(self.get_version(), &self));
+        let mut encoding = encode_value(&(TRANSACTION_VERSION, &self));
         let digest = SignaturePurpose::Transaction.compute_digest(&encoding);
         encoding.extend(sign(&digest));
         SignedTransaction {
@@ -357,17 +368,10 @@ impl SignedTransaction {
         check_limit("the transaction's size in bytes", encoding.len(), MAX_TRANSACTION_BYTES)?;
         let (message, _) = split_signature(&encoding)?;
         let transaction = match (block_version, message) {
-            (BlockVersion::Four | BlockVersion::Five, [BASE_TRANSACTION_VERSION, fields @ ..])
-            | (BlockVersion::Five, [TRANSACTION_VERSION, fields @ ..]) => {
-                let transaction: Transaction = decode_value(fields)?;
-                let (version, expected_version) = (encoding[0], transaction.get_version());
-                if version != expected_version {
-                    return Err(Error::Malformed(format!(
-                        "the transaction has format version {version}, but its body needs \
-                         {expected_version}"
-                    )));
-                }
-                transaction
+            (_, [version @ 3..=u8::MAX, fields @ ..])
+                if *version <= block_version.get_max_transaction_version() =>
+            {
+                decode_value(fields)?
             }
             (BlockVersion::Three, [version_2::VERSION, fields @ ..]) => {
                 version_2::decode_transaction::<version_2::Body>(fields)?
@@ -377,9 +381,10 @@ impl SignedTransaction {
             }
             _ => {
                 return Err(Error::Malformed(format!(
-                    "the transaction has format version {}, not {BASE_TRANSACTION_VERSION} or \
-                     {TRANSACTION_VERSION}: sign it with an SDK of the ledger's release",
-                    encoding[0]
+                    "the transaction has format version {}, outside 3 to {}: sign it with an SDK \
+                     of the ledger's release",
+                    encoding[0],
+                    block_version.get_max_transaction_version()
                 )));
             }
         };

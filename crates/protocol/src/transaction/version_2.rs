@@ -169,7 +169,7 @@ impl From<Body> for super::Body {
             Body::Close(numbers) => Self::Close(numbers),
             Body::CloseSlots { delegation, slots } => Self::CloseSlots { delegation, slots },
             Body::Register { executor, address, capacity, capacity_bytes, predecessor } => {
-                Self::Register {
+                Self::Register(crate::Registration {
                     executor,
                     address,
                     capacity,
@@ -177,7 +177,7 @@ impl From<Body> for super::Body {
                     predecessor,
                     region: None,
                     utilization_percent: 0,
-                }
+                })
             }
             Body::Commit(old) => Self::Commit(old.into()),
             Body::Expire(expiry) => Self::Expire(expiry),

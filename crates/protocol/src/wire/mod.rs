@@ -17,9 +17,9 @@ pub use stream::*;
 
 use crate::{ChainId, Error, check_limit};
 
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 /// Of the messages between ledger nodes, which carry some of the client protocol's.
-pub const PEER_VERSION: u16 = 5;
+pub const PEER_VERSION: u16 = 6;
 pub const FRAME_HEADER_BYTES: usize = 4;
 const MAGIC: [u8; 4] = *b"LSHD";
 

@@ -117,7 +117,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
         GroupChange { group: GroupId(1), epoch: GroupEpoch(0), action: GroupAction::Detach };
     let owner = leasehold_protocol::PrincipalId(0);
     let bodies = [
-        Body::Register {
+        Body::Register(leasehold_protocol::Registration {
             executor: get_executor_name(PROCESS_COUNT),
             address: "host:1".to_owned(),
             capacity: 1,
@@ -125,7 +125,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             predecessor: Some(lease),
             region: None,
             utilization_percent: 0,
-        },
+        }),
         Body::Commit(Commit {
             lease,
             reference_height: height,

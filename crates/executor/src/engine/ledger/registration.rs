@@ -81,7 +81,7 @@ impl Registration {
             signer: self.config.key.get_public_key(),
             valid_until_height: height + VALIDITY_BLOCKS,
             nonce: self.nonce,
-            body: Body::Register {
+            body: Body::Register(leasehold_protocol::Registration {
                 executor: self.config.name.clone(),
                 address: self.config.address.clone(),
                 capacity: self.config.capacity,
@@ -89,7 +89,7 @@ impl Registration {
                 predecessor: self.config.predecessor,
                 region: self.config.region.clone(),
                 utilization_percent,
-            },
+            }),
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));
         self.retry_now();
