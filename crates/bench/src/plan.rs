@@ -10,10 +10,14 @@ use leasehold_checker::{ClientShape, Contents, Nanos, RecordId};
 use leasehold_protocol::KeyList;
 
 use crate::clock::{SECOND, to_nanos};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, KeyLayout, Scenario};
 
 const WRITER_RECORD_BYTES: u32 = 64;
 const MIN_WRITER_RECORD_COUNT: u64 = 1000;
+/// Direct writers get this fraction of the spare records if a group has scattered keys.
+const WRITER_SHARE_DIVISOR: u64 = 100;
+/// The length of a scattered key, unless `key_prefix` leaves too few bytes for its index.
+const SCATTERED_KEY_BYTES: usize = 20;
 /// Ended matches keep their records for as long as a ledger outage and the recovery take.
 const MAX_HANDBACK_S: f64 = 60.0;
 /// Bounds the time series, and so the memory of a long run.
@@ -71,7 +75,17 @@ impl Plan {
             (0..groups.len()).map(|index| size_match_pool(&scenario, index, shard_count)).collect();
         let match_record_count =
             pool_sizes.iter().map(|&size| u64::from(size) * u64::from(shard_count)).sum();
-        let other_count = scenario.cluster.ledger_record_count.saturating_sub(match_record_count);
+        let mut other_count =
+            scenario.cluster.ledger_record_count.saturating_sub(match_record_count);
+        let scattered_pools = Vec::from_iter(
+            (0..groups.len()).filter(|&pool| groups[pool].key_layout == KeyLayout::Scattered),
+        );
+        let spare_count = other_count - other_count / WRITER_SHARE_DIVISOR;
+        for &pool in &scattered_pools {
+            let added_size = spare_count / scattered_pools.len() as u64 / u64::from(shard_count);
+            pool_sizes[pool] += added_size as u32;
+            other_count -= added_size * u64::from(shard_count);
+        }
         pool_sizes
             .push(other_count.max(MIN_WRITER_RECORD_COUNT).div_ceil(shard_count.into()) as u32);
         let sizes = groups.iter().map(|group| group.record_bytes);
@@ -88,16 +102,36 @@ impl Plan {
         self.scenario.match_groups.len() as u32
     }
 
-    pub fn get_record_indexes(&self, pool: u32, shards: Range<u32>) -> Range<u32> {
-        let size = self.pool_sizes[pool as usize];
-        shards.start * size..shards.end * size
+    pub fn get_writer_indexes(&self, shard: u32) -> Range<u32> {
+        let size = self.pool_sizes[self.get_writer_pool() as usize];
+        shard * size..(shard + 1) * size
+    }
+
+    pub fn is_scattered(&self, pool: u32) -> bool {
+        let group = self.scenario.match_groups.get(pool as usize);
+        group.is_some_and(|group| group.key_layout == KeyLayout::Scattered)
+    }
+
+    /// Returns the records of `shards` in one pool, by ascending index. The shards of a scattered
+    /// pool are interleaved, so that each match spreads over the whole pool.
+    pub fn list_pool_records(
+        &self,
+        pool: u32,
+        shards: Range<u32>,
+    ) -> impl DoubleEndedIterator<Item = RecordId> + Clone + use<> {
+        let (size, shard_count) = (self.pool_sizes[pool as usize], self.shard_count);
+        let (run_count, run_length) = if self.is_scattered(pool) { (size, 1) } else { (1, size) };
+        let list_run = move |run: u32| {
+            let get_start = |shard| (run * shard_count + shard) * run_length;
+            get_start(shards.start)..get_start(shards.end)
+        };
+        (0..run_count).flat_map(list_run).map(move |index| RecordId { pool, index })
     }
 
     /// Returns the records of `shards` in key order.
     pub fn list_records(&self, shards: Range<u32>) -> impl Iterator<Item = RecordId> {
         (0..=self.get_writer_pool()).flat_map(move |pool| {
-            let indexes = self.get_record_indexes(pool, shards.clone());
-            let records = indexes.map(move |index| RecordId { pool, index });
+            let records = self.list_pool_records(pool, shards.clone());
             let public = records.clone().filter(|&record| !self.is_private(record));
             public.chain(records.filter(|&record| self.is_private(record)))
         })
@@ -116,12 +150,13 @@ impl Plan {
     }
 
     pub fn format_key(&self, record: RecordId) -> String {
-        if self.is_private(record) {
-            return format!("{}{:08}", self.format_private_prefix(record.pool), record.index);
-        }
-        let mut key = String::with_capacity(self.key_prefix.len() + 11);
-        key.push_str(&self.key_prefix);
-        write!(key, "{record}").expect("writing to a String cannot fail");
+        let RecordId { pool, index } = record;
+        let mut key = String::with_capacity(self.key_prefix.len() + 14);
+        let marker = if self.is_private(record) { "p" } else { "" };
+        write!(key, "{}{pool:02}/{marker}", self.key_prefix).expect("a String accepts any write");
+        let min_key_bytes = if self.is_scattered(pool) { SCATTERED_KEY_BYTES } else { 0 };
+        let digit_count = min_key_bytes.saturating_sub(key.len()).max(8);
+        write!(key, "{index:0digit_count$}").expect("a String accepts any write");
         key
     }
 
@@ -193,4 +228,43 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
             * (tick_us + update_count * update_us + candidate_count * CANDIDATE_US + shape_us);
     }
     (total_us / BUDGET_US_PER_S).ceil().max(1.0) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn scattered_groups_take_the_spare_records_and_interleave_their_shards() {
+        let text = r#"
+            name = "layouts"
+            seed = 1
+            warmup_s = 1
+            duration_s = 1
+            drain_s = 1
+            cluster = { ledger_record_count = 300_000 }
+            match_group = [
+                { count = 10, key_layout = "scattered", private_fraction = 0.3 },
+                { count = 10 },
+            ]
+        "#;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let plan = Plan::new(Scenario::load(file.path()).unwrap(), 3, "bench/".to_owned());
+        let keys = Vec::from_iter(plan.list_records(0..3).map(|record| plan.format_key(record)));
+        assert!(keys.is_sorted_by(|left, right| left < right));
+        assert!((300_000..300_003).contains(&keys.len()), "{}", keys.len());
+        let shard_records = (0..3).flat_map(|shard| plan.list_records(shard..shard + 1));
+        let shard_keys = Vec::from_iter(shard_records.map(|record| plan.format_key(record)));
+        assert_eq!(shard_keys.len(), keys.len());
+        assert_eq!(BTreeSet::from_iter(shard_keys), BTreeSet::from_iter(keys));
+
+        let scattered = Vec::from_iter(plan.list_pool_records(0, 1..2));
+        assert!(scattered.len() > 95_000, "{}", scattered.len());
+        assert!(scattered.iter().map(|record| record.index).take(3).eq([1, 4, 7]));
+        assert!(scattered.iter().all(|&record| plan.format_key(record).len() == 20));
+        assert_eq!(plan.format_key(RecordId { pool: 1, index: 7 }), "bench/01/00000007");
+    }
 }

@@ -201,6 +201,41 @@ fn owner_reads_private_records_and_auditor_decodes_their_commits() {
 }
 
 #[test]
+fn scattered_keys_are_checked_through_a_revert() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    let text = r#"
+        name = "scattered"
+        seed = 1
+        warmup_s = 3
+        duration_s = 5
+        drain_s = 40
+        cluster = { ledger_record_count = 150_000 }
+        match_group = [
+            { count = 60, lifetime_s = [1, 8], key_layout = "scattered", overlap_fraction = 0.2 },
+            { count = 10, lifetime_s = [1, 8], key_layout = "scattered", private_fraction = 0.5 },
+        ]
+        readers = { reads_per_s = 300, whole_match_fraction = 0.5 }
+        writers = { writes_per_s = 50, delegated_fraction = 0.2 }
+        event = [{ at_s = 2, action = "kill", target = "executor_busiest", duration_s = 1 }]
+        expect = { max_violations = 0, max_healthy_reverts = 0, min_reverts = 1 }
+    "#;
+    fs::write(&scenario, text).unwrap();
+    let arguments = "--report report.json --history history.jsonl --quiet";
+    assert!(run_command(directory, "bench", &scenario, arguments));
+    let history = fs::read_to_string(directory.join("history.jsonl")).unwrap();
+    let grants = history.lines().filter(|line| line.contains(r#""event":"delegated""#));
+    let index_spans = Vec::from_iter(grants.map(|line| {
+        let grant: Value = serde_json::from_str(line).unwrap();
+        let records = grant["records"].as_array().unwrap().iter();
+        let indexes = records.map(|record| record["index"].as_u64().unwrap());
+        indexes.clone().max().unwrap() - indexes.min().unwrap()
+    }));
+    assert!(index_spans.len() >= 70, "{index_spans:?}");
+    assert!(index_spans.iter().all(|&span| span > 10_000), "{index_spans:?}");
+}
+
+#[test]
 fn programs_are_recomputed_natively() {
     let report = run_scenario(
         r#"

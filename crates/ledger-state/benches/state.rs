@@ -1,4 +1,6 @@
-//! Times the state machine at scale: `cargo bench -p leasehold-ledger-state --bench state -- [RECORDS [MATCHES]]`.
+//! Times the state machine at scale: `cargo bench -p leasehold-ledger-state --bench state -- [RECORDS [MATCHES]] [scattered]`.
+//!
+//! A block's time is the processor time of the executing thread.
 
 #[allow(dead_code, unused_imports, unused_macros)]
 #[path = "../tests/state_machine/fixture.rs"]
@@ -10,7 +12,7 @@ use std::io::{BufWriter, Seek};
 use std::time::{Duration, Instant};
 
 use fixture::*;
-use leasehold_ledger_state::{BlockEffects, State};
+use leasehold_ledger_state::{BlockEffects, Listing, State, Viewer};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -22,6 +24,8 @@ const MATCH_RECORDS: usize = 50;
 const RECORD_BYTES: usize = 64;
 const BLOCK_CHECKPOINTS: usize = 5000;
 const COMMIT_CHECKPOINTS: usize = 200;
+/// 1,400 starts and hand-backs per second.
+const BLOCK_STARTS: usize = 560;
 
 struct Bench {
     ledger: Ledger,
@@ -30,14 +34,17 @@ struct Bench {
     random: SmallRng,
     /// The delegations of each lease, in the order of their next checkpoint.
     queues: Vec<(LeaseId, VecDeque<DelegationNumber>)>,
+    /// The indexes of all records. Each match has `MATCH_RECORDS` consecutive elements.
+    record_indexes: Vec<u32>,
 }
 
 fn format_key(index: usize) -> String {
     format!("record/{index:010}")
 }
 
-fn list_match_keys(match_index: usize) -> Vec<String> {
-    (0..MATCH_RECORDS).map(|index| format_key(match_index * MATCH_RECORDS + index)).collect()
+fn measure_processor_time<T>(run: impl FnOnce() -> T) -> (T, Duration) {
+    let start = leasehold_os::read_thread_clock();
+    (run(), leasehold_os::read_thread_clock() - start)
 }
 
 fn measure_duration<T>(run: impl FnOnce() -> T) -> (T, Duration) {
@@ -75,8 +82,23 @@ fn import_records(record_count: usize, random: &mut SmallRng) -> State {
 }
 
 impl Bench {
+    fn list_match_keys(&self, match_index: usize) -> Vec<String> {
+        let indexes = &self.record_indexes[match_index * MATCH_RECORDS..][..MATCH_RECORDS];
+        indexes.iter().map(|&index| format_key(index as usize)).collect()
+    }
+
+    fn create_start(&self, match_index: usize) -> (PublicKey, Body) {
+        let keys = self.list_match_keys(match_index);
+        (OWNER, Body::Delegate(create_delegate(&format!("match/{match_index}"), &keys)))
+    }
+
     /// Returns the time that a follower takes to execute the block, and to drop the oldest one.
-    fn run_block(&mut self, requests: Vec<(PublicKey, Body)>) -> [Duration; 2] {
+    fn run_block(&mut self, mut requests: Vec<(PublicKey, Body)>) -> [Duration; 2] {
+        for (_, body) in &mut requests {
+            if let Body::Commit(commit) = body {
+                commit.intake_limit = 1 << 50;
+            }
+        }
         let ledger = &mut self.ledger;
         let create = |(signer, body)| ledger.create_transaction(signer, body);
         let signed: Vec<_> = requests.into_iter().map(create).collect();
@@ -89,13 +111,16 @@ impl Bench {
             transactions,
         };
         let ((state, effects), time) =
-            measure_duration(|| ledger.state.apply_block(&block).unwrap());
-        let has_failures = |included: &leasehold_ledger_state::IncludedTransaction| matches!(&included.receipt.result, Ok(Effect::Batch { failures }) if !failures.is_empty());
-        assert!(!effects.get_transactions().iter().any(has_failures));
+            measure_processor_time(|| ledger.state.apply_block(&block).unwrap());
+        for included in effects.get_transactions() {
+            if let Effect::Batch { failures } = included.receipt.result.as_ref().unwrap() {
+                assert!(failures.is_empty(), "{failures:?}");
+            }
+        }
         ledger.state = state;
         self.retained.push_back(effects);
         let excess = self.retained.len().saturating_sub(FEED_RETENTION_BLOCKS as usize);
-        [time, measure_duration(|| drop(self.retained.drain(..excess))).1]
+        [time, measure_processor_time(|| drop(self.retained.drain(..excess))).1]
     }
 
     fn list_renewals(&self) -> Vec<(PublicKey, Body)> {
@@ -106,13 +131,12 @@ impl Bench {
     fn start_matches(&mut self, match_indexes: &[usize]) {
         let times = match_indexes.chunks(750).map(|chunk| {
             let mut requests = self.list_renewals();
-            requests.extend(chunk.iter().map(|&index| {
-                let request = create_delegate(&format!("match/{index}"), &list_match_keys(index));
-                (OWNER, Body::Delegate(request))
-            }));
+            requests.extend(chunk.iter().map(|&index| self.create_start(index)));
             self.run_block(requests)[0]
         });
         print_times("block of 750 delegates", times.collect());
+        let copied_bytes = self.ledger.state.get_copied_bytes() / match_indexes.len() as u64;
+        println!("copied per delegate: {copied_bytes} B");
         let mut numbers: Vec<_> = (1..=match_indexes.len() as u64).map(DelegationNumber).collect();
         numbers.shuffle(&mut self.random);
         for number in numbers {
@@ -157,10 +181,49 @@ impl Bench {
         print_times("dropping a retained block", times.1);
     }
 
+    /// Each block starts matches, and hands back those of the previous block with changed records.
+    fn replace_matches(&mut self, match_indexes: &[usize]) {
+        let (mut started, mut times) = (Vec::<Assignment>::new(), Vec::new());
+        for chunk in match_indexes.chunks_exact(BLOCK_STARTS).take(100) {
+            let mut requests = Vec::new();
+            for lease in Vec::from_iter(self.queues.iter().map(|&(lease, _)| lease)) {
+                let ended = started.iter().filter(|assignment| assignment.lease == lease);
+                let checkpoints = Vec::from_iter(ended.map(|assignment| Checkpoint {
+                    ending: create_finish("winner"),
+                    ..self.create_hot_checkpoint(assignment.number)
+                }));
+                requests.push((EXECUTOR, self.ledger.create_commit(lease, checkpoints)));
+            }
+            requests.extend(chunk.iter().map(|&index| self.create_start(index)));
+            times.push(self.run_block(requests)[0]);
+            let transactions = self.retained.back().unwrap().get_transactions().iter();
+            started = Vec::from_iter(transactions.filter_map(|included| {
+                let Ok(Effect::Delegated { assignment, .. }) = included.receipt.result else {
+                    return None;
+                };
+                Some(assignment)
+            }));
+            assert_eq!(started.len(), BLOCK_STARTS);
+        }
+        let times = times.split_off(times.len() / 2);
+        print_times(&format!("block of {BLOCK_STARTS} delegates and hand-backs"), times);
+    }
+
+    fn list_records(&mut self) {
+        let times = (0..2000).map(|_| {
+            let after = format_key(self.random.random_range(0..self.record_indexes.len()));
+            let mut listing = Listing::new("record/", Some(&after), 1000).unwrap();
+            let scan_page = || listing.scan_slice(&self.ledger.state, Viewer::Anonymous).unwrap();
+            measure_duration(scan_page).1
+        });
+        print_times("listing of 1000 records", times.collect());
+    }
+
     fn read_records(&mut self, label: &str, match_indexes: &[usize], key_count: usize) {
         let times = (0..100_000).map(|_| {
             let index = match_indexes[self.random.random_range(0..match_indexes.len())];
-            let query = Query::Records(KeyList::new(&list_match_keys(index)[..key_count]).unwrap());
+            let keys = self.list_match_keys(index);
+            let query = Query::Records(KeyList::new(&keys[..key_count]).unwrap());
             measure_duration(|| drop(black_box(self.ledger.answer_query(query)))).1
         });
         print_times(&format!("read of {key_count} {label} keys"), times.collect());
@@ -205,12 +268,20 @@ fn main() {
     let mut match_indexes: Vec<_> = (0..record_count / MATCH_RECORDS).collect();
     match_indexes.shuffle(&mut random);
     let (delegated, plain) = match_indexes.split_at(match_count);
-    let mut bench = Bench { ledger, retained: VecDeque::new(), random, queues };
+    let (replaced, plain) = plain.split_at(plain.len() / 2);
+    let mut record_indexes = Vec::from_iter(0..record_count as u32);
+    if std::env::args().any(|argument| argument == "scattered") {
+        record_indexes.shuffle(&mut random);
+    }
+    let mut bench = Bench { ledger, retained: VecDeque::new(), random, queues, record_indexes };
     bench.start_matches(delegated);
     // The heap grows until the retention window is full, and a first touch of memory is slow.
     bench.commit_checkpoints("growing heap", 60);
     bench.commit_checkpoints("steady state", 60);
     print_memory("with delegations and retained blocks");
+    bench.replace_matches(replaced);
+    print_memory("after the hand-backs");
+    bench.list_records();
     for key_count in [1, MATCH_RECORDS] {
         bench.read_records("delegated", delegated, key_count);
         bench.read_records("plain", plain, key_count);

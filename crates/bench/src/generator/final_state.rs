@@ -14,7 +14,9 @@ const MAX_READ_BYTES: u32 = 128 * 1024;
 
 impl Generator<'_> {
     pub(super) async fn compare_final_state(&mut self) -> Result<()> {
-        let (run, client) = (self.run, self.client.clone());
+        // The private records of a delegation that a probe has abandoned are still withheld.
+        let (run, client) =
+            (self.run, self.client.with_key(self.run.environment.auditor_key.clone()));
         let mut nodes: Vec<u16> =
             (0..run.environment.profile.list_ledger_addresses().len() as u16).collect();
         let mut remaining = run.plan.list_records(self.shard..self.shard + 1).peekable();

@@ -72,10 +72,7 @@ impl Population {
         }
         let mut executor_order: Vec<_> = (0..run.environment.executors.len() as u32).collect();
         executor_order.shuffle(&mut create_generator(scenario.seed, Purpose::ExecutorOrder, 0));
-        let list_pool = |pool| {
-            let indexes = plan.get_record_indexes(pool, shard..shard + 1);
-            indexes.rev().map(|index| RecordId { pool, index }).collect()
-        };
+        let list_pool = |pool| plan.list_pool_records(pool, shard..shard + 1).rev().collect();
         Self {
             tasks: tasks.into_iter().map(Reverse).collect(),
             random,
@@ -240,13 +237,19 @@ impl Generator<'_> {
         }
     }
 
-    /// Takes the most recently returned records, as many of `count` as fit in one delegation.
+    /// Takes free records by the group's `key_layout`, as many of `count` as fit in one delegation.
     pub(super) fn take_records(&mut self, group: u32, count: u32) -> Option<Vec<RecordId>> {
         let plan = &self.run.plan;
         let free_records = &mut self.population.free_records[group as usize];
         if free_records.len() < count as usize {
             self.output.statistics.invalidate("a match was skipped because no records were free");
             return None;
+        }
+        if plan.is_scattered(group) {
+            // Moves a uniform sample to the end.
+            for last in (0..free_records.len()).rev().take(count as usize) {
+                free_records.swap(last, self.random.random_range(0..=last));
+            }
         }
         let mut remaining_bytes =
             plan.scenario.cluster.to_parameters().budget.get_max_delegation_bytes();

@@ -218,10 +218,7 @@ impl<'a> Generator<'a> {
         process.next_at = draw_next_time(&mut process.random, scheduled_at, process.rate_per_s);
         let (count, skew) = match process.kind {
             RequestKind::Read => (self.traffic.readable.len(), plan.scenario.readers.skew),
-            _ => (
-                plan.get_record_indexes(plan.get_writer_pool(), 0..1).len(),
-                plan.scenario.writers.skew,
-            ),
+            _ => (plan.get_writer_indexes(0).len(), plan.scenario.writers.skew),
         };
         let shard_count = u64::from(plan.shard_count);
         let rank = draw_rank(&mut process.random, count as u64 * shard_count, skew);
@@ -313,7 +310,7 @@ impl<'a> Generator<'a> {
             return self.send_write(record, Some(id), false, Duration::ZERO, |_, _| {});
         }
         let pool = plan.get_writer_pool();
-        let indexes = plan.get_record_indexes(pool, self.shard..self.shard + 1);
+        let indexes = plan.get_writer_indexes(self.shard);
         let offset =
             (rank * PERMUTATION_FACTOR + self.traffic.permutation_offset) % indexes.len() as u64;
         let record = RecordId { pool, index: indexes.start + offset as u32 };

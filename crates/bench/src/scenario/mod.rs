@@ -107,10 +107,21 @@ pub struct MatchGroup {
     pub transfers_per_tick: u16,
     pub live_unit_count: u32,
     pub private_fraction: f64,
+    pub key_layout: KeyLayout,
     #[serde(rename = "trace")]
     pub trace_path: Option<PathBuf>,
     #[serde(skip)]
     pub trace: Option<Trace>,
+}
+
+/// Which of the free records a new match takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyLayout {
+    /// The most recently returned ones, which are mostly consecutive.
+    Adjacent,
+    /// Each one is drawn uniformly.
+    Scattered,
 }
 
 impl Default for MatchGroup {
@@ -136,6 +147,7 @@ impl Default for MatchGroup {
             transfers_per_tick: 0,
             live_unit_count: 0,
             private_fraction: 0.0,
+            key_layout: KeyLayout::Adjacent,
             trace_path: None,
             trace: None,
         }
