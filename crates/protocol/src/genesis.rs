@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    DEFAULT_FUEL, LEADER_GRACE_BLOCKS, MAX_FUEL, MAX_LEASE_TTL_BLOCKS, RENEWAL_BLOCKS,
+    DEFAULT_FUEL, DEFAULT_LEASE_TTL_BLOCKS, LEADER_GRACE_BLOCKS, MAX_FUEL, MAX_LEASE_TTL_BLOCKS,
+    RENEWAL_BLOCKS,
 };
 use crate::{Budget, ChainId, Error, FileHash, Principal};
 
@@ -41,7 +42,7 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             budget: Budget::default(),
-            lease_ttl_blocks: 15,
+            lease_ttl_blocks: DEFAULT_LEASE_TTL_BLOCKS,
             max_leases: 1200,
             max_checkpoint_interval_s: 120,
             max_state_bytes: 16 << 30,

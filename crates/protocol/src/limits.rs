@@ -76,6 +76,7 @@ pub const INITIAL_INTAKE_BYTES: u64 = 16 * 1024 * 1024;
 pub const RENEWAL_BLOCKS: u64 = 3;
 /// In its first `LEADER_GRACE_BLOCKS` a leader expires only leases that are overdue by as many.
 pub const LEADER_GRACE_BLOCKS: u64 = 5;
+pub const DEFAULT_LEASE_TTL_BLOCKS: u64 = 15;
 pub const MAX_LEASE_TTL_BLOCKS: u64 = 25;
 /// Every node can replay lease feeds and watches over at least this many blocks.
 pub const FEED_RETENTION_BLOCKS: u64 = 40;

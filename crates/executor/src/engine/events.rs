@@ -8,7 +8,7 @@ use leasehold_protocol::{
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
-use super::ledger::lease::POSTDATED_BLOCKS;
+use super::ledger::timers::POSTDATED_BLOCKS;
 use super::requests::reads::retry_deferred_reads;
 use super::standby::{Role, Standby};
 use super::state::schedule::Urgency;
@@ -38,7 +38,7 @@ impl Engine {
 
     /// Whether the driver should send its requests to the voters in packets that every path carries.
     pub fn needs_small_packets(&self, now: Time) -> bool {
-        now < self.voters.small_packets_until
+        self.voters.transfers.needs_small_packets(now)
     }
 
     /// `nonce` is that of the voter's `Hello`.
@@ -83,7 +83,7 @@ impl Engine {
                 }
             }
             LedgerResponse::GrantParts { id, parts } => {
-                self.voters.loader.handle_parts(id, parts, now);
+                self.voters.transfers.loader.handle_parts(id, parts, now);
                 self.voters.continue_transfers(now);
             }
             LedgerResponse::WriteCredit(credit) => {
@@ -192,8 +192,13 @@ impl Engine {
         let is_early = self.voters.is_stalled(now) && self.lease.poll_early_renewal(height);
         self.voters.set_renewal_late(is_early || self.lease.is_renewal_late(ledger_height, now));
         let pending_reference = self.checkpointer.commits.get_pending_reference(ledger_height);
-        if (self.lease.poll_renewal(height, pending_reference, has_plan, &self.voters.loader, now)
-            || is_early)
+        if (self.lease.poll_renewal(
+            height,
+            pending_reference,
+            has_plan,
+            &self.voters.transfers.loader,
+            now,
+        ) || is_early)
             && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
         {
             context.height = height;
@@ -214,7 +219,12 @@ impl Engine {
         let Self { lease, feed, checkpointer, voters, .. } = self;
         let pending_reference =
             checkpointer.commits.get_pending_reference(feed.get_ledger_height());
-        lease.schedule_renewal(feed.get_renewal_height(), pending_reference, &voters.loader, now);
+        lease.schedule_renewal(
+            feed.get_renewal_height(),
+            pending_reference,
+            &voters.transfers.loader,
+            now,
+        );
         self.maintain_lease(now);
     }
 
@@ -246,7 +256,7 @@ impl Engine {
                 self.channels.set_owner_keys(&mut self.delegations, owner, keys, height);
             }
             LeaseEvent::TermsChanged { number, terms } => {
-                self.voters.loader.set_terms(number, terms);
+                self.voters.transfers.loader.set_terms(number, terms);
                 if let Some(index) = self.delegations.find_index(number) {
                     self.delegations.set_terms(index, terms);
                     let height = self.feed.get_height();
@@ -257,7 +267,7 @@ impl Engine {
                 self.start_addition(height, number, additions);
             }
             LeaseEvent::Revoked(number) => {
-                self.voters.loader.mark_revoked(number);
+                self.voters.transfers.loader.mark_revoked(number);
                 self.standby.groups.lost.record_revoke(number);
                 self.unreachable.remove_report(number);
                 if let Some(index) = self.delegations.find_index(number) {
@@ -310,11 +320,16 @@ impl Engine {
 
     fn complete_block(&mut self, height: Height, now: Time) {
         // While renewals are lost too, the lease's expiry decides.
-        let round_trip_blocks = self.voters.uplink.count_round_trip_blocks();
+        let round_trip_blocks = self.voters.transfers.uplink.count_round_trip_blocks();
         if !self.lease.is_renewal_overdue(height.saturating_sub(round_trip_blocks))
             && !self.voters.is_before_route(height)
         {
-            self.checkpointer.commits.count_stalls(&self.voters, &self.delegations, height, now);
+            self.checkpointer.commits.count_stalls(
+                &self.voters.transfers.uplink,
+                &self.delegations,
+                height,
+                now,
+            );
         }
         self.counters.expired_commits += self.checkpointer.commits.release_expired(
             &mut self.voters,
@@ -326,7 +341,7 @@ impl Engine {
         self.channels.complete_block(&mut self.delegations, height);
         self.update_standby(now, Standby::complete_block);
         self.programs.complete_block(now);
-        self.voters.loader.complete_block();
+        self.voters.transfers.loader.complete_block();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {
             self.request_moves();
@@ -348,20 +363,20 @@ impl Engine {
     }
 
     pub(super) fn add_loaded_delegations(&mut self, now: Time) {
-        if self.voters.loader.resume_at.take_if(|time| *time <= now).is_some() {
+        if self.voters.transfers.loader.resume_at.take_if(|time| *time <= now).is_some() {
             self.voters.continue_transfers(now);
         }
-        if !self.voters.loader.has_completed_loads() {
+        if !self.voters.transfers.loader.has_completed_loads() {
             return;
         }
         let mut work_bytes = 0;
         while work_bytes < SLICE_BYTES
-            && let Some(loaded) = self.voters.loader.poll_loaded()
+            && let Some(loaded) = self.voters.transfers.loader.poll_loaded()
         {
             work_bytes += EVENT_BYTES + self.finish_load(loaded, now);
         }
         self.voters.continue_transfers(now);
-        match self.voters.loader.count_loads() {
+        match self.voters.transfers.loader.count_loads() {
             0 => self.channels.connections.retry_deferred_opens(),
             _ => self.channels.connections.retry_opens_periodically(now),
         }
@@ -377,7 +392,7 @@ impl Engine {
     ) -> usize {
         let Some(commit) = self.checkpointer.commits.take_included(id, height) else { return 0 };
         self.lease.confirm_renewal(&commit.renewal, height, expiry_height);
-        self.voters.loader.confirm_intake_limit(commit.intake_limit);
+        self.voters.transfers.loader.confirm_intake_limit(commit.intake_limit);
         let work_bytes = commit.checkpoints.len() * CHECKPOINT_BYTES;
         self.delegations
             .prefetch_committed(commit.checkpoints.iter().map(|sent| sent.incarnation.index));

@@ -229,7 +229,7 @@ impl Engine {
                 tracing::error!(group = %info.id, member_count = members.len(), "promoted without a replica");
             }
             for PromotedMember { notice, is_revoked, .. } in members {
-                context.voters.loader.skip_grant(notice);
+                context.voters.transfers.loader.skip_grant(notice);
                 standby.groups.lost.insert_member(info.id, notice.number, height);
                 if is_revoked {
                     standby.groups.lost.record_revoke(notice.number);
@@ -273,7 +273,7 @@ impl Engine {
     /// the committed states, and copying to a new standby, would each take as long as those opens.
     fn defer_transfers(&mut self, member_count: usize, now: Time) {
         let time = now + (DEFERRAL_PER_MEMBER * member_count as u32).min(MAX_DEFERRAL);
-        (self.voters.loader.resume_at, self.standby.groups.copy_at) = (Some(time), time);
+        (self.voters.transfers.loader.resume_at, self.standby.groups.copy_at) = (Some(time), time);
     }
 
     /// A drain moves the delegations that no switch will take away.

@@ -27,9 +27,9 @@ use super::state::schedule::Urgency;
 impl Engine {
     pub(super) fn start_load(&mut self, height: Height, notice: GrantNotice) {
         if notice.group.is_none_or(|group| self.standby.groups.contains(group)) {
-            self.voters.loader.add_grant(height, notice);
+            self.voters.transfers.loader.add_grant(height, notice);
         } else {
-            self.voters.loader.skip_grant(notice);
+            self.voters.transfers.loader.skip_grant(notice);
             let lost = &mut self.standby.groups.lost;
             if let Some(group) = notice.group.filter(|&group| lost.is_switched(group)) {
                 lost.insert_member(group, notice.number, height);
@@ -46,9 +46,9 @@ impl Engine {
         // A revoke may have cancelled the read of an earlier addition.
         let is_unrevoked = |index| !self.delegations.schedule.is_revoked(index);
         if self.delegations.find_index(number).is_some_and(is_unrevoked)
-            || self.voters.loader.is_loading(number)
+            || self.voters.transfers.loader.is_loading(number)
         {
-            self.voters.loader.add_addition(height, number, additions);
+            self.voters.transfers.loader.add_addition(height, number, additions);
         }
     }
 
@@ -64,7 +64,7 @@ impl Engine {
     ) {
         self.start_load(height, member.notice);
         if member.is_revoked {
-            self.voters.loader.mark_revoked(member.notice.number);
+            self.voters.transfers.loader.mark_revoked(member.notice.number);
         }
         // The replica's reference keeps the program compiled until the match has its own.
         if let Some(ReplicaMember { state, timer, module: _module }) = replica {
@@ -143,7 +143,7 @@ impl Engine {
         number: DelegationNumber,
         reason: &CloseReason,
     ) -> Option<Delegation> {
-        self.voters.loader.cancel_load(number);
+        self.voters.transfers.loader.cancel_load(number);
         self.standby.groups.lost.remove_member(number);
         let index = self.delegations.find_index(number)?;
         self.channels.close_delegation(&mut self.delegations, index, reason);
@@ -162,7 +162,8 @@ impl Engine {
         let served = self.standby.groups.list_members(group).into_iter();
         let mut numbers: Vec<_> =
             served.map(|index| self.delegations[index].assignment.number).collect();
-        let loading = self.voters.loader.iterate_grants().filter(|it| it.group == Some(group));
+        let loading =
+            self.voters.transfers.loader.iterate_grants().filter(|it| it.group == Some(group));
         let is_unserved =
             |number: &DelegationNumber| self.delegations.find_index(*number).is_none();
         numbers.extend(loading.map(|notice| notice.number).filter(is_unserved));

@@ -187,7 +187,7 @@ impl Engine {
     /// Returns when `run_tasks` has work, which may be in the past.
     pub fn get_deadline(&self) -> Time {
         if (self.feed.has_pending_blocks() && !self.standby.replicas.is_awaiting_marker())
-            || self.voters.loader.has_completed_loads()
+            || self.voters.transfers.loader.has_completed_loads()
             || self.channels.connections.has_runnable_backlog()
         {
             return Time::ZERO;
@@ -202,7 +202,7 @@ impl Engine {
             .min(if is_idle { Time::MAX } else { self.unreachable.get_deadline() })
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
-            .min(self.voters.loader.resume_at.unwrap_or(Time::MAX))
+            .min(self.voters.transfers.loader.resume_at.unwrap_or(Time::MAX))
             .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
             .min(self.standby.get_deadline())
             .min(self.channels.connections.get_heartbeat_deadline())
@@ -297,7 +297,7 @@ impl Engine {
                 queue_delay.unwrap_or_default(),
             ),
             is_backlog: queue_delay.is_none(),
-            loader: &self.voters.loader,
+            loader: &self.voters.transfers.loader,
             channels: &mut self.channels,
             delegations: &mut self.delegations,
             transition: &mut self.transition,
@@ -409,7 +409,7 @@ impl Engine {
     pub fn is_drained(&self) -> bool {
         self.lease.is_drained()
             && !self.standby.replicas.is_needed()
-            && self.delegations.len() + self.voters.loader.count_loads() == 0
+            && self.delegations.len() + self.voters.transfers.loader.count_loads() == 0
             && !self.feed.has_pending_blocks()
     }
 

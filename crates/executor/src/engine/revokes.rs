@@ -20,9 +20,9 @@ use leasehold_protocol::{
 use super::Engine;
 use super::checkpoints::upload::StallAction;
 use super::ledger::download_monitor::MAX_STALL_BLOCKS;
+use super::ledger::timers::{DOWNLOAD_STALL_BLOCKS, REVOKE_RETRY_BLOCKS};
 use super::revoke_ranges::{NumberRange, get_max_list_length, split_into_ranges};
 use super::state::delegations::DelegationIndex;
-use super::unreachable::REVOKE_RETRY_BLOCKS;
 
 /// Covers any round trip at which a lease can be renewed.
 const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
@@ -30,9 +30,6 @@ const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
 /// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
 const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
-/// The records must be writable within 15 s. The revoke of an unserved delegation can wait
-/// [`REVOKE_RETRY_BLOCKS`] for an earlier one, takes 15 blocks, and may meet an election.
-const GRANT_STALL_BLOCKS: u64 = 12;
 /// The final checkpoint needs no addition, so it usually ends the delegation sooner.
 const ADDITION_STALL_BLOCKS: u64 = 20;
 /// A promoted delegation is served while its base loads, and a revoke would revert its transactions.
@@ -95,18 +92,18 @@ impl Engine {
 
     /// Follows the block at `height`. Ends the delegations whose state does not arrive.
     pub(super) fn end_stalled_loads(&mut self, height: Height, now: Time) {
-        if height < self.voters.loader.revoke_height {
+        if height < self.voters.transfers.loader.revoke_height {
             return;
         }
         let (mut indexes, mut unserved) = (Vec::new(), Vec::new());
-        for (number, block_count) in self.voters.loader.list_stalled_loads() {
+        for (number, block_count) in self.voters.transfers.loader.list_stalled_loads() {
             if block_count > MAX_STALL_BLOCKS {
                 tracing::error!("a delegation neither loads nor ends; giving up the lease");
                 return self.abandon_lease(now);
             }
             match self.delegations.find_index(number) {
-                None if block_count >= GRANT_STALL_BLOCKS => unserved.push(number),
-                Some(index) if !self.voters.loader.is_loading_grant(number) => {
+                None if block_count >= DOWNLOAD_STALL_BLOCKS => unserved.push(number),
+                Some(index) if !self.voters.transfers.loader.is_loading_grant(number) => {
                     indexes.extend((block_count >= ADDITION_STALL_BLOCKS).then_some(index));
                 }
                 Some(index) if block_count >= BASE_STALL_BLOCKS => {
@@ -118,7 +115,7 @@ impl Engine {
             }
         }
         if !indexes.is_empty() || !unserved.is_empty() {
-            self.voters.loader.revoke_height = height + REVOKE_RETRY_BLOCKS;
+            self.voters.transfers.loader.revoke_height = height + REVOKE_RETRY_BLOCKS;
         }
         let cause = "the state of these delegations does not arrive from the ledger";
         if !unserved.is_empty() {
@@ -165,7 +162,7 @@ impl Engine {
         for index in indexes.into_iter().filter(|&it| !delegations.schedule.is_revoked(it)) {
             let delegation = &delegations[index];
             // After a promotion, its final checkpoint needs the base that may still be loading.
-            voters.loader.raise_priority(delegation.assignment.number);
+            voters.transfers.loader.raise_priority(delegation.assignment.number);
             owners.entry(delegation.owner).or_default().push(delegation.assignment.number);
         }
         let budget = delegations.get_budget();
@@ -214,7 +211,7 @@ impl Engine {
             .filter(|&it| delegations[it].owner == owner && !delegations.schedule.is_revoked(it))
             .map(|index| delegations[index].assignment.number);
         // The owner of a grant is unknown until it has been read.
-        let loading = voters.loader.iterate_grants().map(|notice| notice.number);
+        let loading = voters.transfers.loader.iterate_grants().map(|notice| notice.number);
         let mut selection = BTreeMap::from_iter(served.chain(loading).map(|it| (it, false)));
         selection.extend(numbers.into_iter().map(|number| (number, true)));
         selection

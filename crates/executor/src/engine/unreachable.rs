@@ -10,13 +10,12 @@ use leasehold_protocol::{
 };
 
 use super::clients::channels::Channels;
+use super::ledger::timers::REVOKE_RETRY_BLOCKS;
 use super::revoke_ranges::get_max_list_length;
 use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Delegations};
 use super::state::schedule::Urgency;
 
-/// A move or a revoke that the feed has not shown after this many blocks is followed by a revoke.
-pub(super) const REVOKE_RETRY_BLOCKS: u64 = 4;
 const CHECK_PERIOD: Duration = Duration::from_millis(200);
 /// A longer time between two checks is a pause of this process, during which clients stop pinging.
 /// They then get as long again.

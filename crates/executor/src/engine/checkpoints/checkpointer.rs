@@ -76,7 +76,7 @@ impl CommitContext<'_> {
     /// executors. Checkpoints with a deadline overtake the link's queue, so they always get theirs.
     fn count_uplink_writes(&self, class: SizeClass, minimum: MinimumCredit) -> u32 {
         let max_write_bytes = self.delegations.get_budget().max_write_bytes as usize;
-        let write_count = match self.voters.uplink.get_block_bytes(class) {
+        let write_count = match self.voters.transfers.uplink.get_block_bytes(class) {
             None => u32::MAX,
             Some(0) => 0,
             Some(bytes) => minimum.first_writes.max(bytes.div_ceil(max_write_bytes) as u32),
@@ -99,7 +99,7 @@ impl CommitContext<'_> {
                 lease: self.lease,
                 reference_height: self.height,
                 is_draining: self.is_draining,
-                intake_limit: self.voters.loader.get_intake_limit(),
+                intake_limit: self.voters.transfers.loader.get_intake_limit(),
                 commit_lag_ms,
                 utilization_percent: self.utilization_percent,
                 checkpoints,
@@ -278,7 +278,9 @@ impl Checkpointer {
         self.commits.withdraw_mixed(voters, delegations);
         // Late transfers while blocks arrive mean loss, which would soon silence the writers too.
         let has_feed = now - delegations.clock.arrival_time < 2 * BLOCK_TIME;
-        if (has_deadline && voters.uplink.is_slow()) || (has_feed && voters.uplink.is_late(now)) {
+        if (has_deadline && voters.transfers.uplink.is_slow())
+            || (has_feed && voters.transfers.uplink.is_late(now))
+        {
             self.urgent_until = now + URGENCY_HOLD_TIME;
         }
         has_deadline && now < self.urgent_until
@@ -376,7 +378,8 @@ impl Checkpointer {
             return;
         };
         // A publication is one message, which renewals cannot overtake.
-        if context.voters.uplink.estimate_upload_time(encoding.len(), false) > MAX_PUBLICATION_TIME
+        if context.voters.transfers.uplink.estimate_upload_time(encoding.len(), false)
+            > MAX_PUBLICATION_TIME
         {
             return;
         }
@@ -528,9 +531,10 @@ impl Checkpointer {
             last.is_suspect != key.is_suspect
                 || (last.priority == UploadPriority::Deadline)
                     != (key.priority == UploadPriority::Deadline)
-                || (context.voters.uplink.is_slow() && (last != key || key.has_own_commit()))
+                || (context.voters.transfers.uplink.is_slow()
+                    && (last != key || key.has_own_commit()))
         });
-        let max_bytes = context.voters.uplink.get_max_commit_bytes(is_retry);
+        let max_bytes = context.voters.transfers.uplink.get_max_commit_bytes(is_retry);
         if must_isolate || plan.packer.is_oversized_with(&budget, size, max_bytes) {
             self.seal_commit(context, plan);
         }
@@ -572,7 +576,7 @@ impl Checkpointer {
             || plan
                 .isolation_key
                 .is_some_and(|key| key.is_suspect || key.priority == UploadPriority::Deadline);
-        let (uplink, byte_count) = (&context.voters.uplink, plan.packer.get_byte_count());
+        let (uplink, byte_count) = (&context.voters.transfers.uplink, plan.packer.get_byte_count());
         let upload_time = match plan.is_renewal {
             true => Duration::ZERO,
             false => uplink.estimate_upload_time(byte_count, assumes_slow_link),
@@ -592,7 +596,7 @@ impl Checkpointer {
         let factors = states.iter().map(|it| self.commits.upload.get_validity_factor(it.number));
         let validity_blocks = VALIDITY_BLOCKS
             + upload_time.div_duration_f64(BLOCK_TIME) as u64
-            + context.voters.uplink.count_round_trip_blocks();
+            + context.voters.transfers.uplink.count_round_trip_blocks();
         let valid_until_height = (target_height + validity_blocks * factors.max().unwrap_or(1))
             .min((reference_height + MAX_COMMIT_VALIDITY_BLOCKS).max(target_height));
         // A renewal that a slow link has delayed still extends the lease.
@@ -607,7 +611,7 @@ impl Checkpointer {
             },
             size: if is_large { SizeClass::Large } else { SizeClass::Small },
         };
-        let intake_limit = context.voters.loader.get_intake_limit();
+        let intake_limit = context.voters.transfers.loader.get_intake_limit();
         let commit_lag_ms = context.delegations.schedule.take_commit_lag_ms();
         let transaction = context.sign_commit(checkpoints, valid_until_height, commit_lag_ms);
         let write_count =

@@ -10,7 +10,7 @@ use super::refusals::{RefusalMonitor, is_content_error};
 use super::upload::UploadMonitor;
 use crate::engine::clients::gate::{Barrier, Gates};
 use crate::engine::ledger::lease::Renewal;
-use crate::engine::ledger::uplink::{PACKET_BYTES, UploadClass, UploadPriority};
+use crate::engine::ledger::uplink::{PACKET_BYTES, Uplink, UploadClass, UploadPriority};
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::committed::PendingState;
 use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
@@ -89,7 +89,11 @@ pub(in crate::engine) struct Commits {
 impl Commits {
     pub fn send_commit(&mut self, voters: &mut Voters, commit: SentCommit, now: Time) {
         let request_id = voters.allocate_request_id();
-        voters.uplink.unsent_ids.extend((!commit.checkpoints.is_empty()).then_some(request_id));
+        voters
+            .transfers
+            .uplink
+            .unsent_ids
+            .extend((!commit.checkpoints.is_empty()).then_some(request_id));
         let transmission = Transmission {
             commit,
             request_id,
@@ -181,12 +185,12 @@ impl Commits {
             commit.class.priority == UploadPriority::Deadline && {
                 let count = commit.checkpoints.iter().filter(has_deadline).count();
                 let byte_count = commit.encoding.len() * count / commit.checkpoints.len();
-                voters.uplink.is_replaceable(*request_id, byte_count)
+                voters.transfers.uplink.is_replaceable(*request_id, byte_count)
             }
         };
         let withdrawn: Vec<_> = self.transmissions.extract_if(.., is_mixed).collect();
         for Transmission { commit, request_id, .. } in withdrawn {
-            voters.uplink.cancel_commit(request_id);
+            voters.transfers.uplink.cancel_commit(request_id);
             delegations.schedule.record_commit_lag(commit.commit_lag_ms);
             delegations.schedule.request_demand_report();
             for sent in commit.checkpoints {
@@ -202,14 +206,15 @@ impl Commits {
     pub fn update_uploads(&mut self, voters: &mut Voters, delegations: &Delegations) -> bool {
         let mut has_deadline = false;
         for Transmission { commit, request_id, .. } in &mut self.transmissions {
-            if !commit.checkpoints.is_empty() && voters.uplink.is_incomplete(*request_id) {
+            if !commit.checkpoints.is_empty() && voters.transfers.uplink.is_incomplete(*request_id)
+            {
                 match find_priority(&commit.checkpoints, delegations) {
                     Some(priority) => {
                         has_deadline |= priority == UploadPriority::Deadline;
                         commit.class.priority = priority;
-                        voters.uplink.set_priority(*request_id, priority);
+                        voters.transfers.uplink.set_priority(*request_id, priority);
                     }
-                    None => voters.uplink.cancel_commit(*request_id),
+                    None => voters.transfers.uplink.cancel_commit(*request_id),
                 }
             }
         }
@@ -224,7 +229,7 @@ impl Commits {
         duration: Duration,
     ) -> Vec<DelegationIndex> {
         (self.transmissions.iter())
-            .filter(|it| voters.uplink.exceeds_upload_time(it.request_id, duration))
+            .filter(|it| voters.transfers.uplink.exceeds_upload_time(it.request_id, duration))
             .flat_map(|it| &it.commit.checkpoints)
             .filter_map(|sent| delegations.find_incarnation(sent.incarnation))
             .filter(|&index| delegations.schedule.is_revoked(index))
@@ -234,7 +239,7 @@ impl Commits {
     /// Counts the block at `height` against each commit that has missed it for no known reason.
     pub fn count_stalls(
         &mut self,
-        Voters { uplink, .. }: &Voters,
+        uplink: &Uplink,
         delegations: &Delegations,
         height: Height,
         now: Time,
@@ -268,7 +273,7 @@ impl Commits {
         height: Height,
     ) -> u64 {
         for sent in self.transmissions.iter_mut().filter(|it| height >= it.commit.target_height) {
-            let is_received = !voters.uplink.is_incomplete(sent.request_id);
+            let is_received = !voters.transfers.uplink.is_incomplete(sent.request_id);
             sent.missed_blocks += u64::from(is_received && sent.commit.barriers.is_empty());
             // The retries of an invalid commit are bounded whatever its validity is.
             if sent.commit.valid_until_height > height + RESEND_BLOCKS
@@ -287,8 +292,8 @@ impl Commits {
         {
             expired_count += 1;
             delegations.schedule.record_commit_lag(commit.commit_lag_ms);
-            let is_incomplete = voters.uplink.is_incomplete(request_id);
-            voters.uplink.cancel_commit(request_id);
+            let is_incomplete = voters.transfers.uplink.is_incomplete(request_id);
+            voters.transfers.uplink.cancel_commit(request_id);
             for SentCheckpoint { number, incarnation, .. } in commit.checkpoints {
                 if let Some(index) = delegations.find_incarnation(incarnation) {
                     delegations.schedule.finish_checkpoint(index, false);

@@ -8,10 +8,8 @@ use std::collections::BTreeMap;
 use leasehold_protocol::DelegationNumber;
 use leasehold_protocol::limits::{MAX_LEASE_TTL_BLOCKS, MAX_UPLOAD_STALL_BLOCKS};
 
-use crate::engine::unreachable::REVOKE_RETRY_BLOCKS;
+use crate::engine::ledger::timers::{HANDOVER_STALL_BLOCKS, REVOKE_RETRY_BLOCKS};
 
-/// Exceeds the time for which an election or a change of the route stops the uploads.
-const HANDOVER_STALL_BLOCKS: u64 = 12;
 /// A revoke has had twice its longest deadline.
 const ABANDON_STALL_BLOCKS: u64 = MAX_UPLOAD_STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
 /// An expiry during the upload shows that the validity was too short. One after it is more often a

@@ -9,11 +9,11 @@
 use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 
 use super::flow_window::is_transfer_progress;
+use super::timers::DOWNLOAD_STALL_BLOCKS;
 
-/// With the revoke's 15 blocks, the records are writable within 15 s.
-pub(in crate::engine) const STALL_BLOCKS: u64 = 12;
 /// A revoke has had twice its longest deadline.
-pub(in crate::engine) const MAX_STALL_BLOCKS: u64 = STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
+pub(in crate::engine) const MAX_STALL_BLOCKS: u64 =
+    DOWNLOAD_STALL_BLOCKS + 2 * MAX_LEASE_TTL_BLOCKS;
 const MIN_STALL_FAILURES: u64 = 3;
 /// Large answers are tried again after this many blocks, because the path may have recovered.
 const SMALL_ANSWER_BLOCKS: u64 = 12;

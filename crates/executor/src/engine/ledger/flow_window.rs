@@ -9,6 +9,8 @@ use std::time::Duration;
 use leasehold_protocol::Time;
 use leasehold_protocol::wire::RequestId;
 
+use super::timers::{BACKLOG_TIMEOUT, SMALL_BACKLOG_TIMEOUT};
+
 /// Takes 0.25 s at 64 kbit/s, which is well within the feed's timeout. A backlog of half of it
 /// measures the round trip and not the bandwidth.
 pub(in crate::engine) const MIN_WINDOW_BYTES: usize = 2 * 1024;
@@ -19,11 +21,6 @@ const MAX_WINDOW_BYTES: usize = 4 * 1024 * 1024;
 const MAX_GROWTH_FACTOR: usize = 4;
 /// A new connection would have to send a smaller backlog again: a few renewals.
 const MIN_DISCARDED_BYTES: usize = 8 * 1024;
-/// A backlog that has had no answer for this long was sent before the link became much slower.
-const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1600);
-/// A small backlog costs little while TCP retransmits it, but a path that drops only large packets
-/// never delivers it.
-const SMALL_BACKLOG_TIMEOUT: Duration = Duration::from_millis(2400);
 /// Every IPv4 path carries a TCP segment of 536 bytes.
 const MAX_UNFRAGMENTED_BYTES: usize = 512;
 /// No lease survives a longer round trip, so such a measurement is a retransmission or a pause.

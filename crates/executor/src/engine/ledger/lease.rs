@@ -11,6 +11,7 @@ use leasehold_protocol::{Effect, Height, LeaseId, Receipt, Time};
 
 use super::loader::Loader;
 use super::registration::Registration;
+use super::timers::{LATE_RENEWAL_AGE, OVERDUE_RENEWAL_BLOCKS, POSTDATED_BLOCKS};
 use super::voters::Voters;
 use crate::engine::EngineConfig;
 
@@ -20,13 +21,6 @@ const SAFE_BLOCK_TIME: Duration = Duration::from_micros(BLOCK_TIME.as_micros() a
 const INTAKE_UPDATE_DELAY: Duration = Duration::from_millis(120);
 /// A promotion that is requested this far ahead of the expiry precedes the primary's self-fence.
 const HANDOVER_BLOCKS: u64 = 5;
-
-/// Twice the interval between renewals.
-const LATE_RENEWAL_AGE: Duration = BLOCK_TIME.saturating_mul(2 * RENEWAL_BLOCKS as u32);
-
-/// A renewal names a block this far ahead once a backlog has stopped the feed for half as many. The
-/// ledger accepts it only if it arrives that late, so it extends no lease whose requests are prompt.
-pub(in crate::engine) const POSTDATED_BLOCKS: u64 = 6;
 
 /// What a commit means for the lease.
 #[derive(Clone, Copy)]
@@ -248,7 +242,7 @@ impl LeaseKeeper {
     }
 
     pub fn is_renewal_overdue(&self, height: Height) -> bool {
-        self.lease.as_ref().is_some_and(|l| height >= l.reference_height + RENEWAL_BLOCKS + 2)
+        self.lease.as_ref().is_some_and(|l| height >= l.reference_height + OVERDUE_RENEWAL_BLOCKS)
     }
 
     /// Also counts the time, because after a pause the known `height` can be old.

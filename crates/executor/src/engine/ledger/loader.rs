@@ -14,8 +14,9 @@ use leasehold_protocol::{
     Terms, Time,
 };
 
-use super::download_monitor::{DownloadMark, DownloadMonitor, STALL_BLOCKS};
+use super::download_monitor::{DownloadMark, DownloadMonitor};
 use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
+use super::timers::DOWNLOAD_STALL_BLOCKS;
 
 /// A credit that is delayed by this much still reaches the executor before its deadline.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
@@ -187,7 +188,7 @@ impl Loader {
         }
         (self.loads.iter().filter(|(_, load)| !load.is_revoked))
             .map(|(&number, load)| (number, self.monitor.count_stalled_blocks(load.start)))
-            .filter(|&(_, block_count)| block_count >= STALL_BLOCKS)
+            .filter(|&(_, block_count)| block_count >= DOWNLOAD_STALL_BLOCKS)
             .collect()
     }
 

@@ -7,5 +7,6 @@ pub(super) mod lease;
 pub(super) mod loader;
 pub(super) mod model_reader;
 pub(super) mod registration;
+pub(super) mod timers;
 pub(super) mod uplink;
 pub(super) mod voters;

@@ -11,11 +11,10 @@ use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{SizeClass, Time};
 
 use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES, is_transfer_progress};
+use super::timers::PROGRESS_TIMEOUT;
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
 const TARGET_DELAY: Duration = BLOCK_TIME;
-/// An upload is making progress for this long, plus a round trip, after a voter received a large transfer.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A smaller commit fits one packet on almost every path.
 pub(in crate::engine) const PACKET_BYTES: usize = 1200;
 /// The measured bandwidth is a lower bound that varies, so plans allow for this factor either way.

@@ -17,7 +17,8 @@ use leasehold_protocol::{Consistency, Error, Height, ProgramHash, Query, Time};
 use leasehold_runtime::{CompileError, Program};
 
 use super::compilation::{CodeKey, Compilation, CompilationGuard, CompilationJob, ModuleKey};
-use crate::engine::ledger::download_monitor::{DownloadMark, DownloadMonitor, STALL_BLOCKS};
+use crate::engine::ledger::download_monitor::{DownloadMark, DownloadMonitor};
+use crate::engine::ledger::timers::DOWNLOAD_STALL_BLOCKS;
 use crate::engine::ledger::voters::Voters;
 
 /// A new route or a refusal repeats a read at once, so this only covers a dropped request. A copy
@@ -202,7 +203,7 @@ impl Modules {
     /// Their matches then move to another executor.
     fn fail_stalled_reads(&mut self) {
         let is_stalled =
-            |read: &Read| self.monitor.count_stalled_blocks(read.start) >= STALL_BLOCKS;
+            |read: &Read| self.monitor.count_stalled_blocks(read.start) >= DOWNLOAD_STALL_BLOCKS;
         if self.reads.front().is_some_and(is_stalled) {
             (self.request, self.request_at) = (None, Time::ZERO);
         }
@@ -242,11 +243,11 @@ impl Modules {
 
     /// Repeats the request, because the route to the ledger has changed.
     pub fn restart_read(&mut self, voters: &mut Voters, now: Time) {
-        let timeout = voters.uplink.get_round_trip() + BLOCK_TIME;
+        let timeout = voters.transfers.uplink.get_round_trip() + BLOCK_TIME;
         let is_timeout = self.request.take().is_some_and(|it| now >= it.send_time + timeout);
         self.monitor.reset_connection(is_timeout);
         if is_timeout && self.monitor.has_repeated_failures() {
-            voters.start_small_packets(now);
+            voters.transfers.start_small_packets(now);
             voters.continue_transfers(now);
         }
         (self.request_at, self.sizer) = (Time::ZERO, RangeSizer::default());
