@@ -203,7 +203,7 @@ fn open_deployment(release: &str, active_count: usize) -> Result<()> {
 
     let expected = format!("updated the deployment of chain {} in deployment\n", genesis.chain_id);
     let (tls, old_ca) = (ledger.tls.unwrap(), path.join("old-ca.pem"));
-    let had_identities = matches!(release, "a5ade5c" | "310bec8");
+    let had_identities = !matches!(release, "7770fcd" | "a4b9bbc");
     assert_eq!(tls.check_identity(NodeIdentity::Ledger(0)).is_ok(), had_identities);
     fs::copy(&tls.ca, &old_ca)?;
     let output = run_leasehold(path, "init").unwrap();

@@ -13,6 +13,7 @@ use crate::snapshots::write_snapshot;
 const A4B9BBC: &[u8] = include_bytes!("../fixtures/a4b9bbc.replay.gz");
 const A5ADE5C: &[u8] = include_bytes!("../fixtures/a5ade5c.replay.gz");
 const RELEASE_310BEC8: &[u8] = include_bytes!("../fixtures/310bec8.replay.gz");
+const RELEASE_CC5A119C: &[u8] = include_bytes!("../fixtures/cc5a119c.replay.gz");
 
 /// A number of empty blocks, one more block, and sometimes the resulting snapshot.
 type Step = (u64, Bytes, Option<Bytes>);
@@ -21,14 +22,40 @@ type Step = (u64, Bytes, Option<Bytes>);
 /// that state is restored first, a block, and the resulting hash.
 type HashedStep = (Option<StateHash>, Option<(ChainId, u32)>, Bytes, StateHash);
 
+/// A test's name and its steps. Each has a state, a number of empty blocks, one more block, and the
+/// resulting hash.
+type Recording = (String, Vec<(Parent, u64, Bytes, StateHash)>);
+
+#[derive(serde::Deserialize)]
+enum Parent {
+    /// The result of the step with this index.
+    Step(usize),
+    Snapshot(Bytes),
+}
+
 fn load_steps(file: &[u8]) -> Vec<Step> {
     decode_fixture(file)
 }
 
 fn decode_fixture<T: serde::de::DeserializeOwned>(file: &[u8]) -> T {
+    wire::decode_value(&decompress_fixture(file)).unwrap()
+}
+
+fn decompress_fixture(file: &[u8]) -> Vec<u8> {
     let mut encoding = Vec::new();
     flate2::read::GzDecoder::new(file).read_to_end(&mut encoding).unwrap();
-    wire::decode_value(&encoding).unwrap()
+    encoding
+}
+
+/// Applies `empty_block_count` empty blocks of the version of `block`, and then `block`.
+fn apply_blocks(mut state: State, empty_block_count: u64, block: &Bytes) -> State {
+    let block = Block::decode(block).unwrap();
+    let mut empty_block = Block { transactions: Vec::new(), ..block.clone() };
+    for _ in 0..empty_block_count {
+        empty_block.height = state.get_height() + 1;
+        state = state.apply_block(&empty_block).unwrap().0;
+    }
+    state.apply_block(&block).unwrap().0
 }
 
 /// A failure means that a layout changed without its migration, or that a new rule or new state
@@ -36,13 +63,7 @@ fn decode_fixture<T: serde::de::DeserializeOwned>(file: &[u8]) -> T {
 fn replay_and_compare(file: &[u8]) {
     let mut state = Ledger::new().state;
     for (empty_block_count, block, snapshot) in load_steps(file) {
-        let block = Block::decode(&block).unwrap();
-        let mut empty_block = Block { transactions: Vec::new(), ..block.clone() };
-        for _ in 0..empty_block_count {
-            empty_block.height = state.get_height() + 1;
-            state = state.apply_block(&empty_block).unwrap().0;
-        }
-        state = state.apply_block(&block).unwrap().0;
+        state = apply_blocks(state, empty_block_count, &block);
         let Some(snapshot) = snapshot else { continue };
         let migrated = State::read_snapshot(&snapshot[..]).unwrap();
         assert_eq!(describe_state(&state), describe_state(&migrated));
@@ -87,6 +108,34 @@ fn replaying_the_blocks_of_310bec8_gives_each_recorded_hash() {
             parents.insert(expected_hash.0, state.clone());
         }
     }
+}
+
+/// A failure names the tests of that release whose blocks now have other results. Gate the change
+/// that causes it on a field of `Rules`.
+#[test]
+fn replaying_the_blocks_of_cc5a119c_gives_each_recorded_hash() {
+    let encoding = decompress_fixture(RELEASE_CC5A119C);
+    let recordings: Vec<Recording> = wire::decode_messages(&encoding).map(Result::unwrap).collect();
+    assert!(recordings.len() > 150, "the fixture has only {} tests", recordings.len());
+    let find_mismatch = |(name, steps): &Recording| {
+        let mut states: Vec<State> = Vec::new();
+        for (parent, empty_block_count, block, expected_hash) in steps {
+            let parent = match parent {
+                Parent::Step(index) => states[*index].clone(),
+                Parent::Snapshot(snapshot) => State::read_snapshot(&snapshot[..]).unwrap(),
+            };
+            let state = states.push_mut(apply_blocks(parent, *empty_block_count, block));
+            if state.get_hash() != *expected_hash {
+                return Some(format!("{name}, at height {}", state.get_height()));
+            }
+        }
+        let last_state = states.last()?;
+        let reloaded = State::read_snapshot(&write_snapshot(last_state)[..]).unwrap();
+        assert_eq!(reloaded.get_hash(), last_state.get_hash(), "{name}");
+        None
+    };
+    let mismatches = Vec::from_iter(recordings.iter().filter_map(find_mismatch));
+    assert!(mismatches.is_empty(), "the state hash differs in {mismatches:#?}");
 }
 
 /// Makes the common differences readable.
