@@ -7,7 +7,8 @@ use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{Answer, Error, KeyList};
 
 use crate::query::clamp_limit;
-use crate::records::{RecordReader, RecordView, collect_records};
+use crate::records::{RecordReader, RecordView, collect_records, get_key_text};
+use crate::store::Entry;
 use crate::{State, Viewer};
 
 /// A page ends with the record that brings its values to this size.
@@ -24,6 +25,29 @@ pub struct Listing {
     keys: KeyList,
 }
 
+enum ListedKey<'a> {
+    Text(&'a str),
+    Stored(Entry),
+}
+
+impl ListedKey<'_> {
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Text(key) => key.as_bytes(),
+            Self::Stored(entry) => entry.get_key(),
+        }
+    }
+}
+
+impl AsRef<str> for ListedKey<'_> {
+    fn as_ref(&self) -> &str {
+        match self {
+            Self::Text(key) => key,
+            Self::Stored(entry) => get_key_text(entry),
+        }
+    }
+}
+
 impl Listing {
     pub fn new(prefix: &str, after: Option<&str>, limit: u32) -> Result<Self, Error> {
         let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
@@ -37,13 +61,17 @@ impl Listing {
         state: &State,
         viewer: Viewer<'_>,
     ) -> Result<Option<Answer>, Error> {
-        let mut keys = Vec::from_iter(self.keys.iter());
+        let mut keys = Vec::from_iter(self.keys.iter().map(ListedKey::Text));
         let mut views = state.read_views(self.keys.iter());
-        let count_bytes = |view: &RecordView<'_>| view.value.map_or(0, <[u8]>::len);
+        let count_bytes = |view: &RecordView<'_>| view.get_value().map_or(0, <[u8]>::len);
         let mut value_bytes: usize = views.iter().map(count_bytes).sum();
         let (mut has_more, mut last_key) = (false, None);
         for (key_count, (key, view)) in (1..).zip(self.iterate_records(state)) {
-            if view.is_listed() && !state.hides_record(key, &view, viewer) {
+            let text = key.as_ref();
+            if key_count == SLICE_KEYS {
+                last_key = Some(text.to_owned());
+            }
+            if view.is_listed() && !state.hides_record(text, &view, viewer) {
                 has_more = keys.len() == self.limit || value_bytes >= MAX_PAGE_BYTES;
                 if has_more {
                     break;
@@ -52,13 +80,12 @@ impl Listing {
                 value_bytes += count_bytes(&view);
                 views.push(view);
             }
-            if key_count == SLICE_KEYS {
-                last_key = Some(key.to_owned());
+            if last_key.is_some() {
                 break;
             }
         }
         let keys = KeyList::new(keys)?;
-        if last_key.is_some() {
+        if last_key.is_some() && !has_more {
             (self.after, self.keys) = (last_key, keys);
             return Ok(None);
         }
@@ -69,23 +96,27 @@ impl Listing {
     fn iterate_records<'a>(
         &'a self,
         state: &'a State,
-    ) -> impl Iterator<Item = (&'a str, RecordView<'a>)> {
+    ) -> impl Iterator<Item = (ListedKey<'a>, RecordView<'a>)> {
         let (mut reader, after) = (RecordReader::new(state), self.after.as_deref());
         let start = after.unwrap_or_default().max(&self.prefix);
-        let mut entries = (state.maps.records.iterate_from(start.as_bytes()))
-            .map(|(key, entry)| (str::from_utf8(key).expect("a key is text"), entry))
-            .peekable();
+        let mut entries = state.maps.records.iterate_from(start.as_bytes()).peekable();
         let mut held_keys = state.iterate_held_keys(start).peekable();
         // An absent key under an owned prefix can have a held credit, and no entry.
         let read_next = move || {
-            let entry_key = entries.peek().map(|&(key, _)| key);
-            match held_keys.next_if(|&key| entry_key.is_none_or(|entry_key| key <= entry_key)) {
-                Some(key) if Some(key) != entry_key => Some((key, reader.read_record(key))),
-                _ => entries.next().map(|(key, it)| (key, reader.read_entry(key.as_bytes(), it))),
+            let entry_key = entries.peek().map(Entry::get_key);
+            let precedes_entry = |key: &&str| entry_key.is_none_or(|other| key.as_bytes() <= other);
+            match held_keys.next_if(precedes_entry) {
+                Some(key) if Some(key.as_bytes()) != entry_key => {
+                    Some((ListedKey::Text(key), reader.read_record(key)))
+                }
+                _ => entries.next().map(|entry| {
+                    let view = reader.read_entry(&entry);
+                    (ListedKey::Stored(entry), view)
+                }),
             }
         };
         std::iter::from_fn(read_next)
-            .skip_while(move |&(key, _)| Some(key) == after)
-            .take_while(|(key, _)| key.starts_with(&self.prefix))
+            .skip_while(move |(key, _)| Some(key.as_ref()) == after)
+            .take_while(|(key, _)| key.as_bytes().starts_with(self.prefix.as_bytes()))
     }
 }

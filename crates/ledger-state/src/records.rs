@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldAmounts;
-use crate::store::{ByteMap, Cursor, define_map_set};
+use crate::store::{ByteMap, Entry, EntryCursor, define_map_set};
 use crate::usage::{Charge, ChargedMap};
 
 define_map_set! {
@@ -30,11 +30,25 @@ pub(crate) const CHARGED_MAPS: &[ChargedMap] = &[ChargedMap {
 }];
 
 /// Anyone may read the entries, but only this module changes them.
-impl std::ops::Deref for RecordMap {
-    type Target = ByteMap;
+impl RecordMap {
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
 
-    fn deref(&self) -> &ByteMap {
-        &self.records
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.records.get_copied_bytes()
+    }
+
+    pub fn create_cursor(&self) -> EntryCursor<'_> {
+        self.records.create_entry_cursor()
+    }
+
+    pub fn find_entry(&self, key: &[u8]) -> Option<Entry> {
+        self.create_cursor().find_entry(key)
+    }
+
+    pub fn iterate_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = Entry> {
+        self.records.iterate_entries(start)
     }
 }
 
@@ -85,7 +99,8 @@ pub fn encode_value_header(version: PackedVersion, payer: Option<PrincipalId>) -
     [tag].into_iter().chain(version).chain(payer.iter().flat_map(|id| id.0.to_le_bytes())).collect()
 }
 
-fn decode_value(entry: &[u8]) -> Option<RecordView<'_>> {
+/// Returns `None` for a lock.
+fn decode_value(entry: &[u8]) -> Option<(PackedVersion, Option<PrincipalId>, &[u8])> {
     let (&tag, rest) = entry.split_first().filter(|(tag, _)| **tag != TAG_LOCK)?;
     let (&version, mut value) = rest.split_first_chunk()?;
     let mut payer = None;
@@ -93,12 +108,13 @@ fn decode_value(entry: &[u8]) -> Option<RecordView<'_>> {
         let (&id, rest) = value.split_first_chunk()?;
         (payer, value) = (Some(PrincipalId(u32::from_le_bytes(id))), rest);
     }
-    Some(RecordView { value: Some(value), version, payer, ..RecordView::default() })
+    Some((version, payer, value))
 }
 
 /// A lock is charged with its delegation's row.
 fn measure_entry(key: &[u8], entry: &[u8]) -> Charge {
-    decode_value(entry).map_or((None, 0), |view| (view.payer, count_record_bytes(key, view.value)))
+    decode_value(entry)
+        .map_or((None, 0), |(_, payer, value)| (payer, count_record_bytes(key, Some(value))))
 }
 
 fn count_record_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
@@ -113,9 +129,33 @@ pub fn decode_lock(entry: &[u8]) -> Option<(DelegationNumber, RecordIndex)> {
     ))
 }
 
-#[derive(Clone, Copy, Default)]
+pub fn get_key_text(entry: &Entry) -> &str {
+    str::from_utf8(entry.get_key()).expect("a key is text")
+}
+
+#[derive(Clone)]
+pub enum RecordValue<'a> {
+    /// In a delegation's row.
+    Held(&'a [u8]),
+    /// The part of an entry of the record map that follows its header.
+    Stored { entry: Entry, header_bytes: usize },
+}
+
+impl std::ops::Deref for RecordValue<'_> {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Held(value) => value,
+            Self::Stored { entry, header_bytes } => &entry.get_value()[*header_bytes..],
+        }
+    }
+}
+
+#[derive(Clone, Default)]
 pub struct RecordView<'a> {
-    pub value: Option<&'a [u8]>,
+    pub value: Option<RecordValue<'a>>,
     /// Has no meaning if `value` is `None`.
     pub version: PackedVersion,
     /// The delegation that holds the value. It may have ended.
@@ -132,6 +172,10 @@ pub struct RecordView<'a> {
 }
 
 impl RecordView<'_> {
+    pub fn get_value(&self) -> Option<&[u8]> {
+        self.value.as_deref()
+    }
+
     /// Saturates.
     pub fn get_held_amount(&self) -> u64 {
         (self.held_credit + self.pending_deposit).try_into().unwrap_or(u64::MAX)
@@ -141,15 +185,15 @@ impl RecordView<'_> {
         self.value.is_some() || self.get_held_amount() > 0
     }
 
-    pub fn to_metadata(self, state: &State) -> RecordMetadata {
+    pub fn to_metadata(&self, state: &State) -> RecordMetadata {
         RecordMetadata {
-            version: self.value.map(|_| unpack_version(&self.version)),
+            version: self.value.as_ref().map(|_| unpack_version(&self.version)),
             delegation: (self.holder.filter(|holder| holder.is_locking()))
                 .map(|holder| (holder.get_number(), holder.sequence)),
             held_credit: self.get_held_amount(),
             held_credit_excess: (self.held_credit + self.pending_deposit)
                 .saturating_sub(u64::MAX.into()),
-            hold_reason: (self.get_held_amount() > 0).then(|| state.find_reported_reason(&self)),
+            hold_reason: (self.get_held_amount() > 0).then(|| state.find_reported_reason(self)),
             is_private: false,
         }
     }
@@ -166,7 +210,7 @@ impl<'a> From<&'a Delegation> for RecordView<'a> {
 /// Reads records. A run of one delegation's keys in their order costs a single lookup.
 pub struct RecordReader<'a> {
     state: &'a State,
-    cursor: Cursor<'a>,
+    cursor: EntryCursor<'a>,
     held_amounts: HeldAmounts<'a>,
     previous: Option<(&'a Delegation, RecordIndex)>,
 }
@@ -182,10 +226,10 @@ impl<'a> RecordReader<'a> {
         self.add_held_amounts(key.as_bytes(), view)
     }
 
-    /// `entry` is that of `key` in the record map.
-    pub fn read_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
-        let view = self.resolve_entry(key, entry);
-        self.add_held_amounts(key, view)
+    /// `entry` is from the record map.
+    pub fn read_entry(&mut self, entry: &Entry) -> RecordView<'a> {
+        let view = self.resolve_entry(entry.clone());
+        self.add_held_amounts(entry.get_key(), view)
     }
 
     fn add_held_amounts(&mut self, key: &[u8], view: RecordView<'a>) -> RecordView<'a> {
@@ -204,15 +248,20 @@ impl<'a> RecordReader<'a> {
         {
             return self.read_held_record(holder, index + 1);
         }
-        match self.cursor.get_value(key.as_bytes()) {
-            Some(entry) => self.resolve_entry(key.as_bytes(), entry),
+        match self.cursor.find_entry(key.as_bytes()) {
+            Some(entry) => self.resolve_entry(entry),
             None => self.state.find_prefix_owner(key).map(RecordView::from).unwrap_or_default(),
         }
     }
 
-    fn resolve_entry(&mut self, key: &[u8], entry: &'a [u8]) -> RecordView<'a> {
-        let Some((origin, id)) = decode_lock(entry) else {
-            return decode_value(entry).expect("an entry is a lock or a value");
+    fn resolve_entry(&mut self, entry: Entry) -> RecordView<'a> {
+        let encoding = entry.get_value();
+        let Some((origin, id)) = decode_lock(encoding) else {
+            let (version, payer, value) =
+                decode_value(encoding).expect("an entry is a lock or a value");
+            let header_bytes = encoding.len() - value.len();
+            let value = Some(RecordValue::Stored { entry, header_bytes });
+            return RecordView { value, version, payer, ..RecordView::default() };
         };
         let holder = match self.previous {
             Some((holder, _)) if holder.assignment.origin == origin => holder,
@@ -222,14 +271,14 @@ impl<'a> RecordReader<'a> {
         if let Some(index) = lineage.table.find_index(id) {
             return self.read_held_record(holder, index);
         }
-        let key = str::from_utf8(key).expect("a key is text");
+        let key = get_key_text(&entry);
         if let Some(index) = lineage.table.find_key(key) {
             return self.read_held_record(holder, index);
         }
         let mut added = holder.iterate_records().skip(lineage.table.get_keys().len());
         let (_, value, version) =
             added.find(|record| record.0 == key).expect("a lock has a record");
-        RecordView { value, version, ..holder.into() }
+        RecordView { value: value.map(RecordValue::Held), version, ..holder.into() }
     }
 
     fn read_held_record(&mut self, holder: &'a Delegation, index: RecordIndex) -> RecordView<'a> {
@@ -237,7 +286,7 @@ impl<'a> RecordReader<'a> {
         let is_deleted = holder.has_deleted_temporary
             && holder.has_deleted(holder.lineage.table.get_keys().get_key(index));
         RecordView {
-            value: holder.contents.get_value(index).filter(|_| !is_deleted),
+            value: holder.contents.get_value(index).filter(|_| !is_deleted).map(RecordValue::Held),
             version: holder.contents.get_versions()[usize::from(index)],
             index,
             ..holder.into()
@@ -251,7 +300,8 @@ impl State {
     pub fn to_corrupted(&self, key: &str, value: &[u8]) -> Self {
         let mut state = self.clone();
         state.header.history_digest ^= 1;
-        if self.maps.records.get_value(key.as_bytes()).and_then(decode_lock).is_none() {
+        let entry = self.maps.records.find_entry(key.as_bytes());
+        if entry.is_none_or(|entry| decode_lock(entry.get_value()).is_none()) {
             let version = pack_version(self.get_height(), 0);
             state.store_records(&[RecordWrite { key, value: Some(value), version, payer: None }]);
         }
@@ -302,7 +352,7 @@ impl State {
     }
 
     fn remove_record_charges<'k>(&mut self, keys: impl Iterator<Item = &'k str>) {
-        let mut cursor = self.maps.records.create_cursor();
+        let mut cursor = self.maps.records.records.create_cursor();
         let measure = |key| cursor.get_value(key).map(|entry| measure_entry(key, entry));
         let charges: Vec<_> = keys.map(str::as_bytes).filter_map(measure).collect();
         self.add_charges(UsageKind::Records, charges, -1);
@@ -318,7 +368,7 @@ impl State {
 }
 
 pub fn collect_values(views: &[RecordView<'_>]) -> RecordSet {
-    RecordSet::copy_values(views.iter().map(|view| view.value))
+    RecordSet::copy_values(views.iter().map(RecordView::get_value))
 }
 
 pub fn collect_records(state: &State, views: &[RecordView<'_>]) -> Records {

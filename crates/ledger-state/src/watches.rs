@@ -108,11 +108,11 @@ impl State {
     fn is_tracked(&self, key: &str, view: &RecordView<'_>) -> bool {
         view.is_listed()
             || (view.holder.is_some_and(|row| row.is_locking())
-                && self.maps.records.get_value(key.as_bytes()).is_some())
+                && self.maps.records.find_entry(key.as_bytes()).is_some())
     }
 
     /// Omits the lock's sequence, which a checkpoint raises for all keys of its delegation.
-    fn describe_record(&self, view: RecordView<'_>) -> impl PartialEq + use<> {
+    fn describe_record(&self, view: &RecordView<'_>) -> impl PartialEq + use<> {
         let mut metadata = view.to_metadata(self);
         (metadata.delegation.take().map(|(number, _)| number), metadata)
     }
@@ -146,8 +146,8 @@ impl BlockEffects {
                 private_indexes.extend(holder.map(|_| keys.len()));
                 view = RecordView { holder, ..RecordView::default() };
             } else if kind == ChangeKind::Indirect
-                && read_old_view().map(|old| parent.describe_record(old))
-                    == Some(state.describe_record(view))
+                && read_old_view().map(|old| parent.describe_record(&old))
+                    == Some(state.describe_record(&view))
             {
                 continue;
             } else if !state.is_tracked(key, &view) {

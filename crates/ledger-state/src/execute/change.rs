@@ -131,7 +131,7 @@ impl<'a> Change<'a> {
         let viewer = state.get_principal_viewer(self.signer);
         let may_hide = state.get_rules().hides_private_growth && state.has_private_records();
         let choose_payer = |((key, old), value): ((_, &RecordView<'_>), Option<&[u8]>)| {
-            let has_grown = value.map(<[u8]>::len) > old.value.map(<[u8]>::len);
+            let has_grown = value.map(<[u8]>::len) > old.get_value().map(<[u8]>::len);
             let is_hidden = may_hide && state.hides_record(key, old, viewer);
             if has_grown || is_hidden { Some(self.signer) } else { old.payer }
         };

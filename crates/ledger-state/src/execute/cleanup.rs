@@ -115,11 +115,12 @@ impl PendingBlock {
         let mut cursor = self.state.maps.records.create_cursor();
         let payer = Some(row.lineage.owner);
         let still_held = row.iterate_records().filter_map(|(key, value, version)| {
-            let (origin, _) = cursor.get_value(key.as_bytes()).and_then(decode_lock)?;
+            let (origin, _) = decode_lock(cursor.find_entry(key.as_bytes())?.get_value())?;
             let value = value.filter(|_| !row.has_deleted(key));
             (origin == row.assignment.origin).then_some(RecordWrite { key, value, version, payer })
         });
         let still_held: Vec<_> = still_held.collect();
+        drop(cursor);
         self.state.store_records(&still_held);
         count_release_work(&row)
     }

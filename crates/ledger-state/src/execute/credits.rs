@@ -89,7 +89,7 @@ impl PendingBlock {
         }
         let key = &self.state.resolve_credit_target(key).to_owned();
         let view = RecordReader::new(&self.state).read_record(key);
-        let is_large = view.value.is_some_and(|value| value.len() >= PAYMENT_PAGE_BYTES);
+        let is_large = view.get_value().is_some_and(|value| value.len() >= PAYMENT_PAGE_BYTES);
         if !is_large || self.state.find_awaited_origin(&view).is_some() {
             return false;
         }
@@ -144,7 +144,7 @@ impl PendingBlock {
     /// Returns the subtracted amount.
     pub(super) fn debit_record(&mut self, payer: PrincipalId, key: &str, max_amount: u64) -> u64 {
         let view = RecordReader::new(&self.state).read_record(key);
-        let balance = decode_balance(view.value).unwrap_or(0);
+        let balance = decode_balance(view.get_value()).unwrap_or(0);
         let amount = balance.min(max_amount);
         if amount > 0 {
             self.store_balance(payer, key, balance - amount);
@@ -192,7 +192,7 @@ impl PendingBlock {
         let view = RecordReader::new(&self.state).read_record(key);
         let awaited = self.state.find_awaited_origin(&view);
         if awaited.is_none()
-            && let Some(balance) = decode_balance(view.value).filter(|&it| it < u64::MAX)
+            && let Some(balance) = decode_balance(view.get_value()).filter(|&it| it < u64::MAX)
         {
             let amount = held.amount.min((u64::MAX - balance).into());
             held.amount -= amount;
@@ -205,7 +205,7 @@ impl PendingBlock {
     fn store_balance(&mut self, payer: PrincipalId, key: &str, balance: u64) {
         let view = RecordReader::new(&self.state).read_record(key);
         let payer = if view.value.is_some() { view.payer } else { Some(payer) };
-        let (value, version) = (encode_balance(view.value, balance), self.get_version());
+        let (value, version) = (encode_balance(view.get_value(), balance), self.get_version());
         let withholders = self.state.list_private_holders(key, &view).into_iter();
         let origins = Vec::from_iter(withholders.map(|row| row.assignment.origin));
         self.rewritten_page_count += value.len() / PAYMENT_PAGE_BYTES;

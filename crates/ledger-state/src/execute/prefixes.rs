@@ -8,7 +8,7 @@ use super::settlement::Prerequisites;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::records::RecordReader;
+use crate::records::{RecordReader, get_key_text};
 
 /// A prefix is charged as one item, so a block locks or clears only about this many keys under
 /// prefixes, besides `ITEMS_PER_WRITE` for each request.
@@ -51,7 +51,7 @@ impl State {
         let Prerequisites { conflicts, unsettled_keys } = &mut prerequisites;
         let mut original_keys: Vec<_> = request.keys.iter().collect();
         original_keys.sort_unstable();
-        let is_original = |key| original_keys.binary_search(&key).is_ok();
+        let is_original = |key: &str| original_keys.binary_search(&key).is_ok();
         let (mut existing, mut reader) = (Vec::new(), RecordReader::new(self));
         let mut credited_count = 0;
         for prefix in request.prefixes.iter() {
@@ -65,12 +65,12 @@ impl State {
                 self.check_private_claim(signer, owner, prefix)?;
             }
             let subject = format!("the delegation's number of keys with the prefix {prefix:?}");
-            for (key, entry) in self.maps.records.iterate_from(prefix.as_bytes()) {
-                let key = str::from_utf8(key).expect("a key is text");
+            for entry in self.maps.records.iterate_from(prefix.as_bytes()) {
+                let key = get_key_text(&entry);
                 if !key.starts_with(prefix) || unsettled_keys.len() >= MAX_UNSETTLED_KEYS {
                     break;
                 }
-                let view = reader.read_entry(key.as_bytes(), entry);
+                let view = reader.read_entry(&entry);
                 // An error goes to the requester, so it names the prefix of a private key.
                 let private_holders = self.list_private_holders(key, &view);
                 if let Some(holder) = view.holder {
@@ -98,7 +98,7 @@ impl State {
                             "a temporary prefix under {prefix:?} has a record, which is private"
                         )));
                     }
-                    existing.push(KeyIdentity::Named(key));
+                    existing.push(entry);
                     check_limit(&subject, original_keys.len() + existing.len(), MAX_RECORDS)?;
                 }
             }
@@ -117,6 +117,7 @@ impl State {
                 }
             }
         }
+        let existing = Vec::from_iter(existing.iter().map(get_key_text).map(KeyIdentity::Named));
         let is_complete = unsettled_keys.len() < MAX_UNSETTLED_KEYS;
         Ok(PrefixClaim { table: table.change_keys(&[], &existing)?.0, prerequisites, is_complete })
     }

@@ -97,8 +97,8 @@ impl PendingBlock {
             iterate_credits(operations).map(|it| trial.state.resolve_credit_target(it.target));
         let changed_keys = BTreeSet::from_iter(taken_keys.iter().copied().chain(credited_keys));
         let views = trial.state.read_views(changed_keys.iter().copied());
-        let writes = changed_keys.into_iter().zip(views).filter_map(|(key, view)| {
-            let RecordView { holder, value, version, payer, .. } = view;
+        let writes = changed_keys.into_iter().zip(&views).filter_map(|(key, view)| {
+            let (&RecordView { holder, version, payer, .. }, value) = (view, view.get_value());
             let is_handed_back =
                 holder.is_some() && RecordReader::new(result).read_record(key).holder.is_none();
             is_handed_back.then_some(RecordWrite { key, value, version, payer })

@@ -50,7 +50,7 @@ impl InitialRecords {
         let mut views = views[..original_count].to_vec();
         views.extend(state.read_views(keys.iter().skip(original_count)));
         let mut values: Vec<_> = evaluation.values.iter().take(original_count).collect();
-        values.extend(views[original_count..].iter().map(|view| view.value));
+        values.extend(views[original_count..].iter().map(RecordView::get_value));
         let byte_count = values.iter().flatten().map(|value| value.len()).sum::<usize>()
             + table.get_named_bytes();
         let max_bytes = state.get_parameters().budget.get_max_delegation_bytes();
@@ -270,7 +270,7 @@ fn count_transferred_bytes(
 ) -> BTreeMap<DelegationNumber, u32> {
     let mut byte_counts = BTreeMap::new();
     for (view, version) in views.iter().zip(contents.get_versions().iter()) {
-        if let Some((holder, value)) = view.holder.zip(view.value)
+        if let Some((holder, value)) = view.holder.zip(view.get_value())
             && contents.is_split()
             && holder.contents.find_shared(view.index).is_some()
             && get_version_height(version) < holder.assignment.start_height

@@ -133,7 +133,7 @@ impl State {
                 Some(_) => {}
             }
         }
-        match decode_balance(view.value) {
+        match decode_balance(view.get_value()) {
             // A pending deposit of a key that has been released is about to be returned.
             _ if view.held_credit == 0 => CreditHold::Queued,
             None => CreditHold::TooShort,

@@ -10,8 +10,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
+use super::entry::PageHint;
 use super::tree::Node;
-use super::{Digest, Page};
+use super::{Digest, Entry, Page, SharedPage};
 
 #[derive(Clone, Default)]
 pub struct ByteMap {
@@ -26,6 +27,17 @@ pub struct ByteMap {
 pub struct Cursor<'a> {
     map: &'a ByteMap,
     page: Option<&'a Page>,
+}
+
+pub struct EntryCursor<'a> {
+    map: &'a ByteMap,
+    hint: PageHint,
+}
+
+impl EntryCursor<'_> {
+    pub fn find_entry(&mut self, key: &[u8]) -> Option<Entry> {
+        self.hint.find_entry(key, || self.map.find_page(key))
+    }
 }
 
 /// Returns a key that sorts as the tuple does.
@@ -64,7 +76,7 @@ impl ByteMap {
     }
 
     pub fn iterate_pages(&self) -> impl Iterator<Item = &Page> {
-        self.root.iterate_pages(&[]).filter(|page| !page.is_empty())
+        self.root.iterate_leaves(&[]).map(|leaf| leaf.get_page()).filter(|page| !page.is_empty())
     }
 
     pub fn create_cursor(&self) -> Cursor<'_> {
@@ -80,12 +92,28 @@ impl ByteMap {
         &'a self,
         start: &[u8],
     ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + use<'a> {
-        let mut pages = self.root.iterate_pages(start).peekable();
+        let mut pages = self.root.iterate_leaves(start).map(|leaf| leaf.get_page()).peekable();
         let (Ok(mut skipped) | Err(mut skipped)) =
             pages.peek().expect("a tree has a leaf").find_key(start);
         pages.flat_map(move |page| {
             (std::mem::take(&mut skipped)..page.len()).map(|index| page.get_entry(index))
         })
+    }
+
+    /// Returns the page in which `key` is or belongs.
+    pub fn find_page(&self, key: &[u8]) -> SharedPage {
+        SharedPage(self.root.find_leaf(key).clone())
+    }
+
+    pub fn create_entry_cursor(&self) -> EntryCursor<'_> {
+        EntryCursor { map: self, hint: PageHint::default() }
+    }
+
+    pub fn iterate_entries<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = Entry> {
+        let entries = self.root.iterate_leaves(start).flat_map(|leaf| {
+            (0..leaf.get_page().len()).map(|index| Entry { page: SharedPage(leaf.clone()), index })
+        });
+        entries.skip_while(move |entry| entry.get_key() < start)
     }
 
     pub fn insert(&mut self, key: &[u8], value: &[u8]) {
@@ -168,7 +196,7 @@ impl ByteMap {
 impl<'a> Cursor<'a> {
     pub fn get_value(&mut self, key: &[u8]) -> Option<&'a [u8]> {
         let page = self.page.filter(|page| page.covers_key(key));
-        let page = page.unwrap_or_else(|| self.map.root.find_page(key));
+        let page = page.unwrap_or_else(|| self.map.root.find_leaf(key).get_page());
         self.page = Some(page);
         page.find_key(key).ok().map(|index| page.get_entry(index).1)
     }

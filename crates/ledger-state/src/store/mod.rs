@@ -5,12 +5,14 @@
 //! not meant to resist chosen collisions.
 
 mod byte_map;
+mod entry;
 mod map_set;
 mod page;
 mod table;
 mod tree;
 
-pub use byte_map::{ByteMap, Cursor, encode_tuple};
+pub use byte_map::{ByteMap, Cursor, EntryCursor, encode_tuple};
+pub use entry::{Entry, SharedPage};
 use leasehold_protocol::wire::append_value;
 pub use map_set::MapSet;
 pub(crate) use map_set::define_map_set;

@@ -19,8 +19,7 @@ pub struct Node {
 impl Node {
     /// `pages` are in ascending order and not empty.
     pub fn build_tree(pages: Vec<Page>) -> Arc<Self> {
-        let mut level: Vec<_> =
-            pages.into_iter().map(|page| Self { page, children: Vec::new() }).collect();
+        let mut level: Vec<_> = pages.into_iter().map(Self::create_leaf).collect();
         while level.len() > 1 {
             let mut parents: Vec<Self> = Vec::new();
             for child in level {
@@ -35,17 +34,29 @@ impl Node {
         Arc::new(level.pop().unwrap_or_default())
     }
 
+    pub fn create_leaf(page: Page) -> Self {
+        Self { page, children: Vec::new() }
+    }
+
+    #[inline]
+    pub fn get_page(&self) -> &Page {
+        &self.page
+    }
+
     /// Returns the leaf in which `key` is or belongs.
-    pub fn find_page(&self, key: &[u8]) -> &Page {
+    pub fn find_leaf<'a>(self: &'a Arc<Self>, key: &[u8]) -> &'a Arc<Self> {
         let mut node = self;
         while !node.is_leaf() {
             node = &node.children[node.find_child(key)];
         }
-        &node.page
+        node
     }
 
     /// Yields the leaves from the one in which `start` belongs.
-    pub fn iterate_pages<'a>(&'a self, start: &[u8]) -> impl Iterator<Item = &'a Page> + use<'a> {
+    pub fn iterate_leaves<'a>(
+        self: &'a Arc<Self>,
+        start: &[u8],
+    ) -> impl Iterator<Item = &'a Arc<Self>> + use<'a> {
         let mut siblings = SmallVec::<[std::slice::Iter<'a, Arc<Self>>; 8]>::new();
         let mut node = self;
         while !node.is_leaf() {
@@ -53,10 +64,10 @@ impl Node {
             siblings.push(node.children[index + 1..].iter());
             node = &node.children[index];
         }
-        std::iter::once(&node.page).chain(std::iter::from_fn(move || {
+        std::iter::once(node).chain(std::iter::from_fn(move || {
             loop {
                 match siblings.last_mut()?.next() {
-                    Some(node) if node.is_leaf() => return Some(&node.page),
+                    Some(node) if node.is_leaf() => return Some(node),
                     Some(node) => siblings.push(node.children.iter()),
                     None => drop(siblings.pop()),
                 }
