@@ -22,7 +22,8 @@ use crate::report::{Partial, Report, load_faults};
 use crate::run::{Environment, Run, RunOptions, Signers, create_runtime};
 use crate::scenario::Scenario;
 
-const PARTIAL_REPORT_VERSION: u32 = 3;
+const PARTIAL_REPORT_VERSION: u32 = 4;
+const MIN_PARTIAL_REPORT_VERSION: u32 = 3;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// One write of initial values holds about this much, and all processes have this many in flight.
 const SETUP_WRITE_BYTES: usize = 32 * 1024;
@@ -203,10 +204,24 @@ impl PartialReport {
             let json = std::fs::read(path)?;
             let Header { version } = serde_json::from_slice(&json)?;
             ensure!(
-                version == PARTIAL_REPORT_VERSION,
-                "its version is {version}, not {PARTIAL_REPORT_VERSION}"
+                (MIN_PARTIAL_REPORT_VERSION..=PARTIAL_REPORT_VERSION).contains(&version),
+                "its version is {version}, and this program reads {MIN_PARTIAL_REPORT_VERSION} to \
+                 {PARTIAL_REPORT_VERSION}"
             );
-            Ok(serde_json::from_slice(&json)?)
+            let mut report: Self = serde_json::from_slice(&json)?;
+            if version == 3 {
+                // It does not tell which reverts lost nothing or had no standby, so all count.
+                for effects in report
+                    .partial
+                    .interruptions
+                    .values_mut()
+                    .flat_map(|by_time| by_time.values_mut())
+                {
+                    effects.unrecovered_reverts = effects.reverted_delegations;
+                    effects.protected_reverts = effects.reverted_delegations;
+                }
+            }
+            Ok(report)
         };
         load().with_context(|| format!("cannot read the partial report {}", path.display()))
     }

@@ -91,7 +91,9 @@ fn every_fault_keeps_the_promises_with_tls() {
         &scenario,
         "--report report.json --tls --quiet"
     ));
-    assert!(get_number(&read_report(temporary.path())["measured"]["reverts"]) > 0.0);
+    let measured = &read_report(temporary.path())["measured"];
+    let unrecovered_count = get_number(&measured["unrecovered_reverts"]);
+    assert!(0.0 < unrecovered_count && unrecovered_count <= get_number(&measured["reverts"]));
 }
 
 #[test]
@@ -285,6 +287,29 @@ fn standbys_lose_no_tick_when_an_executor_fails() {
     let protected_fraction = get_number(&report["measured"]["protected_fraction"]);
     assert!(0.0 < protected_fraction && protected_fraction < 1.0, "{protected_fraction}");
     assert!(get_number(&report["details"]["ledger"]["standby_changes"]) > 0.0);
+}
+
+#[test]
+fn counts_the_protected_matches_that_lose_both_executors() {
+    let report = run_scenario(
+        r#"
+        name = "all-executors"
+        seed = 1
+        warmup_s = 8
+        duration_s = 4
+        drain_s = 40
+        match_group = [
+            { count = 10, standby = true, lifetime_s = [1e5, 1e5] },
+            { count = 10, lifetime_s = [1e5, 1e5] },
+            { count = 10, lifetime_s = [1e5, 1e5], ticks_per_s = 0 },
+        ]
+        event = [{ at_s = 1, action = "kill", target = "executor_all", duration_s = 8 }]
+        expect = { max_violations = 0, min_protected_reverts = 1, max_protected_reverts = 10 }
+        "#,
+    );
+    let [reverts, unrecovered, protected] = ["reverts", "unrecovered_reverts", "protected_reverts"]
+        .map(|name| get_number(&report["measured"][name]));
+    assert!(protected < unrecovered && unrecovered < reverts, "{}", report["measured"]);
 }
 
 #[test]

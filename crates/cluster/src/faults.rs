@@ -130,7 +130,7 @@ impl Cluster {
         self.network.get_link_faults((Endpoint::Clients, node.into()))
     }
 
-    fn list_endpoints(&self) -> Vec<Endpoint> {
+    pub fn list_endpoints(&self) -> Vec<Endpoint> {
         let nodes = self.list_ledgers().chain(self.list_executors()).map(Endpoint::from);
         nodes.chain([Endpoint::Clients]).collect()
     }

@@ -170,6 +170,7 @@ impl<'a> Layout<'a> {
             role: subcommand,
             http: self.get_url(id),
             address: self.get_address(id, Service::Client).to_string(),
+            zone: self.options.get_zone(id),
             data_dir: None,
             log: self.options.directory.join(format!("logs/{id}.log")),
             command: vec![

@@ -29,6 +29,8 @@ pub struct ClusterOptions {
     pub executor_host_count: usize,
     /// The executors get these in turn.
     pub regions: Vec<String>,
+    /// The ledger nodes get these in turn, and so do the executors.
+    pub zones: Vec<String>,
     pub executor_capacity: u32,
     pub executor_capacity_bytes: u64,
     pub checkpoint_models: bool,
@@ -57,6 +59,7 @@ impl ClusterOptions {
             directory: directory.into(),
             executor_count: 2,
             regions: Vec::new(),
+            zones: Vec::new(),
             executor_capacity: DEFAULT_EXECUTOR_CAPACITY,
             executor_capacity_bytes: leasehold_config::DEFAULT_EXECUTOR_CAPACITY_BYTES,
             checkpoint_models: true,
@@ -77,6 +80,11 @@ impl ClusterOptions {
 
     pub(crate) fn get_ledger_count(&self) -> usize {
         VOTER_COUNT + self.replica_count
+    }
+
+    pub(crate) fn get_zone(&self, node: NodeId) -> Option<String> {
+        let (NodeId::Ledger(index) | NodeId::Executor(index)) = node;
+        self.zones.iter().cycle().nth(index).cloned()
     }
 }
 
@@ -137,6 +145,8 @@ pub struct NodeInfo {
     pub http: String,
     /// Serves the binary protocol, and bypasses any proxy.
     pub address: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
     pub config: PathBuf,

@@ -8,14 +8,14 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::matches::{Match, MatchId, MatchInterruption, Session};
+use super::matches::{LosslessRevert, Match, MatchId, MatchInterruption, Session};
 use super::traffic::WriteOutcome;
 use super::{Generator, WATERMARK_INTERVAL};
 use crate::clock::{SECOND, to_seconds};
 use crate::meter::{Entry, InterruptionKey};
 use crate::report::{Interruption, Metric};
 use crate::run::lock;
-use crate::scenario::Action;
+use crate::scenario::{Action, Target};
 
 /// Per fault, over all shards.
 const SAMPLED_MATCH_COUNT: u32 = 50;
@@ -116,8 +116,7 @@ impl Generator<'_> {
             game.waiting_since.filter(|_| game.has_been_acknowledged).unwrap_or(self.now);
         if !self.run.environment.announces_faults && self.now >= self.faults.sampling.0 {
             let mut targets = self.run.plan.scenario.events.iter().filter_map(|event| event.target);
-            let count =
-                if targets.any(|target| !target.is_ledger()) { SAMPLED_MATCH_COUNT } else { 0 };
+            let count = if targets.any(Target::has_executors) { SAMPLED_MATCH_COUNT } else { 0 };
             self.faults.sampling =
                 (self.now + SAMPLING_PERIOD, self.run.plan.divide_count(count, self.shard));
         }
@@ -180,6 +179,7 @@ impl Generator<'_> {
             refused_at: None,
             is_served,
             has_moved: false,
+            had_standby: session.standby.is_some(),
             longest_pause: 0,
         });
         if is_sampled || group.get_sends_per_s() * to_seconds(WATERMARK_INTERVAL) < 1.0 {
@@ -199,7 +199,7 @@ impl Generator<'_> {
         let mut targets = plan.scenario.list_events(Action::Partition).filter_map(|e| e.target);
         !environment.announces_faults
             && plan.divide_count(SAMPLED_MATCH_COUNT, self.shard) > 0
-            && targets.any(|target| !target.is_ledger())
+            && targets.any(Target::has_executors)
     }
 
     /// Does nothing unless this shard defers resumes.
@@ -217,8 +217,8 @@ impl Generator<'_> {
             false => self.notice_move(id),
         }
         self.set_deferred_resume(id, true);
-        let Some(game) = self.matches.get(&id).filter(|_| is_reverted) else { return };
-        let (Some(session), Some(interruption)) = (&game.session, &game.interruption) else {
+        let Some(game) = self.matches.get_mut(&id).filter(|_| is_reverted) else { return };
+        let (Some(session), Some(interruption)) = (&mut game.session, &game.interruption) else {
             return;
         };
         // A successor's revert belongs to its own executor, not to the fault that preceded it.
@@ -229,6 +229,22 @@ impl Generator<'_> {
         let totals = self.output.statistics.get_interruption_mut(&session.executor, began_at);
         totals.reverted_delegations += 1;
         totals.latest_revert_at = Some(self.now);
+        session.lossless_revert = Some(LosslessRevert {
+            key: InterruptionKey { executor: session.executor.clone(), began_at },
+            had_standby: interruption.had_standby && interruption.delegation == session.delegation,
+        });
+    }
+
+    /// A writer's transactions were rolled back or replayed. Each revert counts once.
+    pub(super) fn count_unrecovered_revert(&mut self, id: MatchId) {
+        let session = self.matches.get_mut(&id).and_then(|game| game.session.as_mut());
+        if let Some(LosslessRevert { key, had_standby }) =
+            session.and_then(|session| session.lossless_revert.take())
+        {
+            let totals = self.output.statistics.get_interruption_mut(&key.executor, key.began_at);
+            totals.unrecovered_reverts += 1;
+            totals.protected_reverts += u64::from(had_standby);
+        }
     }
 
     /// Handles an ack. One from the faulted executor itself counts only once the fault has ended,

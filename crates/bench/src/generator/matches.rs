@@ -86,7 +86,15 @@ pub struct MatchInterruption {
     pub is_served: bool,
     /// It changed its executor without a revert.
     pub has_moved: bool,
+    /// The handle reported a standby when the interruption began.
+    pub had_standby: bool,
     pub longest_pause: Nanos,
+}
+
+/// A revert that has not cost a transaction so far.
+pub struct LosslessRevert {
+    pub key: InterruptionKey,
+    pub had_standby: bool,
 }
 
 #[derive(Default)]
@@ -126,6 +134,8 @@ pub struct Session {
     pub timer: TimerProgress,
     /// The sequence at which the latest delegation that ended did so.
     pub kept_sequence: Option<u64>,
+    /// The latest revert, until a writer reports a rollback or a replay.
+    pub lossless_revert: Option<LosslessRevert>,
     pub records: Arc<[RecordId]>,
     pub keys: KeyList,
     /// Records that are not reused: another match took them, or their value is unknown.

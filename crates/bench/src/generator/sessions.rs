@@ -82,6 +82,7 @@ impl Generator<'_> {
             is_finishing: false,
             executor: Arc::default(),
             standby: None,
+            lossless_revert: None,
             timer: Default::default(),
             kept_sequence: None,
             records: records.into(),
@@ -365,6 +366,7 @@ impl Generator<'_> {
                 if first <= last {
                     let transactions = to_transactions(first, last);
                     self.record_event(Event::RolledBack { transactions, sequence: sequence.0 });
+                    self.count_unrecovered_revert(id);
                 }
                 if writer_index == 0 {
                     self.record_snapshot(id, lineage, &rollback.state);
@@ -373,6 +375,7 @@ impl Generator<'_> {
             client::Event::Replayed { first, last, .. } if first <= last => {
                 writer.answered_count = first - 1;
                 self.record_event(Event::Replayed { transactions: to_transactions(first, last) });
+                self.count_unrecovered_revert(id);
             }
             client::Event::Started(started) => self.handle_start(id, &started),
             client::Event::Opened(state) => {
@@ -533,6 +536,7 @@ impl Generator<'_> {
             self.get_session_mut(id).filter(|s| s.is_active && s.delegation == delegation);
         let (Some(session), Some(end)) = (session, &info.end) else { return };
         let lineage = session.lineage;
+        session.lossless_revert = None;
         if end.reason != EndReason::Finished {
             self.handle_unplanned_end(id, end.is_reverted);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_checker::Nanos;
-use leasehold_cluster::{Cluster, NodeId, Partition};
+use leasehold_cluster::{Cluster, Endpoint, NodeId, Partition};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{LeaseInfo, parse_address_host};
 use rand::Rng;
@@ -61,6 +61,10 @@ fn list_voters() -> impl Iterator<Item = NodeId> {
     (0..VOTER_COUNT).map(NodeId::Ledger)
 }
 
+fn iterate_ledgers(nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
+    nodes.iter().copied().filter(|node| matches!(node, NodeId::Ledger(_)))
+}
+
 impl Injector<'_> {
     fn copy_data_directories(&self) -> Result<()> {
         self.run.sleep_until(self.run.plan.timeline.window.start / 2);
@@ -96,9 +100,11 @@ impl Injector<'_> {
     fn inject_fault(&self, event: &ScenarioEvent, random: &mut impl Rng) -> Result<()> {
         let target = event.target.context("it has no target")?;
         let nodes = self.claim_nodes(target, event.count as usize, random)?;
-        let names: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
-        let (voters, executors) =
-            if target.is_ledger() { (names, Vec::new()) } else { (Vec::new(), names) };
+        let list_names = |kind: Vec<NodeId>| -> Vec<_> {
+            nodes.iter().filter(|node| kind.contains(node)).map(NodeId::to_string).collect()
+        };
+        let voters = list_names(list_voters().collect());
+        let executors = list_names(self.cluster.list_executors().collect());
         let (action, is_outage, start) =
             (event.action, target == Target::LedgerAll, self.run.clock.read());
         let index = {
@@ -107,7 +113,7 @@ impl Injector<'_> {
             faults.push(Fault { action, executors, voters, is_outage, start, end, recovered_at });
             faults.len() - 1
         };
-        let partitions = self.begin_fault(action, &nodes).and_then(|partitions| {
+        let partitions = self.begin_fault(action, target, &nodes).and_then(|partitions| {
             self.run.sleep_until(start + to_nanos(event.duration_s));
             let mut draining =
                 nodes.iter().filter(|_| action == Action::Drain && !self.run.is_over());
@@ -118,9 +124,7 @@ impl Injector<'_> {
         lock(&self.run.faults)[index].end = self.run.clock.read();
         let result = partitions.map(drop).and_then(|()| self.end_fault(action, &nodes));
         lock(&self.faulted_nodes).retain(|node| !nodes.contains(node));
-        if target.is_ledger() {
-            nodes.iter().for_each(|&node| self.wait_for_recovery(node));
-        }
+        iterate_ledgers(&nodes).for_each(|node| self.wait_for_recovery(node));
         lock(&self.run.faults)[index].recovered_at = self.run.clock.read();
         result
     }
@@ -150,11 +154,17 @@ impl Injector<'_> {
                 executors.retain(|node| Some(get_host(node)) == host);
                 executors
             }
+            Target::ExecutorAll => self.cluster.list_executors().collect(),
+            Target::Zone => {
+                let (leader, nodes) = (self.find_leader()?, self.cluster.list_nodes().iter());
+                let zone = &self.cluster.get_node(leader).zone;
+                nodes.filter(|node| node.zone == *zone).map(|node| node.id).collect()
+            }
             _ => self.rank_executors(target, random),
         };
         let mut faulted_nodes = lock(&self.faulted_nodes);
         candidates.retain(|node| !faulted_nodes.contains(node));
-        if target != Target::LedgerAll {
+        if !target.is_whole_set() {
             ensure!(candidates.len() >= count, "only {} nodes match {target:?}", candidates.len());
             candidates.truncate(count);
         }
@@ -194,9 +204,16 @@ impl Injector<'_> {
     }
 
     /// An executor has no disk, so `wipe` and `restore` only kill it.
-    fn begin_fault(&self, action: Action, nodes: &[NodeId]) -> Result<Vec<Partition>> {
+    fn begin_fault(
+        &self,
+        action: Action,
+        target: Target,
+        nodes: &[NodeId],
+    ) -> Result<Vec<Partition>> {
         let (cluster, mut nodes_iter) = (self.cluster, nodes.iter().copied());
-        let mut voters = nodes.iter().copied().filter(|node| matches!(node, NodeId::Ledger(_)));
+        let mut voters = iterate_ledgers(nodes);
+        // The links inside a zone stay up.
+        let sides = nodes.chunks(if target == Target::Zone { nodes.len().max(1) } else { 1 });
         match action {
             Action::Kill => cluster.kill_nodes(nodes)?,
             Action::Wipe => {
@@ -209,22 +226,27 @@ impl Injector<'_> {
             }
             Action::Pause => nodes_iter.try_for_each(|node| cluster.pause_node(node))?,
             Action::Drain => nodes_iter.try_for_each(|node| cluster.drain_node(node))?,
-            Action::Partition => {
-                return nodes_iter.map(|node| cluster.isolate_from_ledger(node)).collect();
-            }
-            Action::PartitionClients => {
-                return nodes_iter.map(|node| cluster.isolate_from_clients(node)).collect();
-            }
-            Action::Isolate => return nodes_iter.map(|node| cluster.isolate_node(node)).collect(),
-            Action::PartitionInbound => {
-                return nodes_iter.map(|node| cluster.partition_inbound(node)).collect();
-            }
-            Action::PartitionOutbound => {
-                return nodes_iter.map(|node| cluster.partition_outbound(node)).collect();
-            }
-            _ => bail!("{action:?} is not a fault"),
+            _ => return sides.map(|side| self.cut_links(action, side)).collect(),
         }
         Ok(Vec::new())
+    }
+
+    /// Cuts links between `side` and the endpoints outside it.
+    fn cut_links(&self, action: Action, side: &[NodeId]) -> Result<Partition> {
+        let cluster = self.cluster;
+        let side: Vec<_> = side.iter().copied().map(Endpoint::from).collect();
+        let mut others = match action {
+            Action::Partition => cluster.list_ledgers().map(Endpoint::from).collect(),
+            Action::PartitionClients => vec![Endpoint::Clients],
+            _ if action.cuts_all_links() => cluster.list_endpoints(),
+            _ => bail!("{action:?} is not a fault"),
+        };
+        others.retain(|endpoint| !side.contains(endpoint));
+        match action {
+            Action::PartitionInbound => cluster.partition_one_way(&others, &side),
+            Action::PartitionOutbound => cluster.partition_one_way(&side, &others),
+            _ => cluster.partition(&side, &others),
+        }
     }
 
     fn end_fault(&self, action: Action, nodes: &[NodeId]) -> Result<()> {

@@ -22,7 +22,7 @@ use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::Report;
 use crate::run::{Environment, Run, RunOptions, Signers, format_generator_name, lock};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Scenario, Target};
 
 const KEY_PREFIX: &str = "bench/";
 const LOG_LINE_COUNT: usize = 5;
@@ -169,6 +169,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
     Cluster::start(ClusterOptions {
         executor_count: settings.executor_count,
         executor_host_count: settings.executor_host_count,
+        zones: (1..=settings.zone_count).map(|number| format!("zone-{number}")).collect(),
         executor_cores: local.executor_cores.clone(),
         replica_count: settings.replica_count,
         parameters: settings.to_parameters(),
@@ -196,17 +197,18 @@ fn write_import(plan: &Plan, directory: &Path, path: &Path) -> Result<()> {
 /// A proxy adds latency, so only the links that the scenario cuts get one.
 fn select_proxies(scenario: &Scenario) -> Proxies {
     let events = scenario.list_fault_sequences().concat();
-    let is_cut = |action, is_ledger| {
+    let (ledger, executors) = (Target::has_ledger_nodes, Target::has_executors);
+    let is_cut = |action, has_nodes: fn(Target) -> bool| {
         let mut targets = events
             .iter()
             .filter(|e| e.action == action || e.action.cuts_all_links())
             .filter_map(|e| e.target);
-        targets.any(|target| target.is_ledger() == is_ledger)
+        targets.any(has_nodes)
     };
     Proxies {
-        ledger_to_ledger: is_cut(Action::Partition, true),
-        executor_to_ledger: is_cut(Action::Partition, false) || is_cut(Action::Isolate, true),
-        client_to_ledger: is_cut(Action::PartitionClients, true),
-        client_to_executor: is_cut(Action::PartitionClients, false),
+        ledger_to_ledger: is_cut(Action::Partition, ledger),
+        executor_to_ledger: is_cut(Action::Partition, executors) || is_cut(Action::Isolate, ledger),
+        client_to_ledger: is_cut(Action::PartitionClients, ledger),
+        client_to_executor: is_cut(Action::PartitionClients, executors),
     }
 }

@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 29] = [
+pub const MEASURED_NAMES: [&str; 31] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -51,6 +51,8 @@ pub const MEASURED_NAMES: [&str; 29] = [
     "longest_unprotected_s",
     "needless_standby_changes",
     "reverts",
+    "unrecovered_reverts",
+    "protected_reverts",
     "reverted_ticks",
     "block_interval_p99_s",
     "commit_overhead_fraction",
@@ -172,6 +174,8 @@ fn compute_measured(
         (partial.standby_requested_s > 0.0).then_some(partial.longest_unprotected_s),
         ledger.map(|_| totals.needless_standby_changes.len() as f64),
         Some(totals.reverts as f64),
+        Some(totals.unrecovered_reverts as f64),
+        Some(totals.protected_reverts as f64),
         Some(totals.reverted_ticks as f64),
         ledger.map(|audit| to_seconds(audit.block_intervals.compute_quantile(0.99))),
         ledger.map(|a| a.commit_overhead_bytes as f64 / (capacity_per_s * scenario.duration_s)),

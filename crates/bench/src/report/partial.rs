@@ -73,6 +73,12 @@ pub struct Interruption {
     pub match_count: u64,
     pub samples: Samples,
     pub reverted_delegations: u64,
+    /// Those that lost a transaction. Partial reports of version 3 lack this field and the next.
+    #[serde(default)]
+    pub unrecovered_reverts: u64,
+    /// Those of them that had a standby when the interruption began.
+    #[serde(default)]
+    pub protected_reverts: u64,
     pub latest_revert_at: Option<Nanos>,
     /// The earliest ack among the measured ticks that were rolled back or replayed.
     pub earliest_reverted_ack_at: Option<Nanos>,
@@ -96,6 +102,8 @@ impl Interruption {
         self.match_count += other.match_count;
         self.samples.merge(&other.samples);
         self.reverted_delegations += other.reverted_delegations;
+        self.unrecovered_reverts += other.unrecovered_reverts;
+        self.protected_reverts += other.protected_reverts;
         self.latest_revert_at = self.latest_revert_at.max(other.latest_revert_at);
         self.earliest_reverted_ack_at =
             self.earliest_reverted_ack_at.into_iter().chain(other.earliest_reverted_ack_at).min();

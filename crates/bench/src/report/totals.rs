@@ -25,6 +25,8 @@ pub(super) struct Totals {
     pub needless_standby_changes: Vec<StandbyChange>,
     pub reverts: u64,
     pub healthy_reverts: u64,
+    pub unrecovered_reverts: u64,
+    pub protected_reverts: u64,
     pub reverted_ticks: u64,
     pub lost_ticks: u64,
     /// What each fault caused, by its start time.
@@ -100,6 +102,8 @@ impl Totals {
     ) {
         let revert_count = interruption.reverted_delegations;
         self.reverts += revert_count;
+        self.unrecovered_reverts += interruption.unrecovered_reverts;
+        self.protected_reverts += interruption.protected_reverts;
         self.reverted_ticks += interruption.reverted_ticks;
         let cause = exclusions.find_cause(executor, began_at, revert_count > 0);
         if !cause.is_some_and(Fault::permits_reverts) {

@@ -47,6 +47,7 @@ pub struct ClusterSettings {
     pub machine_count: u32,
     pub executor_count: usize,
     pub executor_host_count: usize,
+    pub zone_count: usize,
     pub executor_skew: f64,
     pub replica_count: usize,
     pub ledger_record_count: u64,
@@ -64,6 +65,7 @@ impl Default for ClusterSettings {
             machine_count: 1,
             executor_count: 2,
             executor_host_count: 1,
+            zone_count: 1,
             executor_skew: 0.0,
             replica_count: 0,
             ledger_record_count: 0,
@@ -303,11 +305,23 @@ pub enum Target {
     ExecutorOldest,
     /// Executors on the host of the busiest one.
     ExecutorHost,
+    ExecutorAll,
+    /// Every node in the leader's zone.
+    Zone,
 }
 
 impl Target {
-    pub fn is_ledger(self) -> bool {
-        matches!(self, Self::LedgerLeader | Self::LedgerFollower | Self::LedgerAll)
+    pub fn has_ledger_nodes(self) -> bool {
+        matches!(self, Self::LedgerLeader | Self::LedgerFollower | Self::LedgerAll | Self::Zone)
+    }
+
+    pub fn has_executors(self) -> bool {
+        self == Self::Zone || !self.has_ledger_nodes()
+    }
+
+    /// Whether it names all nodes of a kind, so that an event's `count` has no effect.
+    pub fn is_whole_set(self) -> bool {
+        matches!(self, Self::LedgerAll | Self::ExecutorAll | Self::Zone)
     }
 }
 

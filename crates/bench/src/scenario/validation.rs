@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use leasehold_checker::ClientShape;
 use leasehold_cluster::{MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
 use leasehold_config::InvalidKey;
-use leasehold_protocol::limits::{MAX_RECORD_BYTES, MAX_RECORDS, MAX_WEIGHT};
+use leasehold_protocol::limits::{MAX_RECORD_BYTES, MAX_RECORDS, MAX_WEIGHT, VOTER_COUNT};
 use leasehold_skirmish::rules::UNIT_BYTES;
 
 use super::{Action, MatchGroup, Scenario, ScenarioEvent, Target};
@@ -21,6 +21,7 @@ const SKEW: RangeInclusive<f64> = 0.0..=20.0;
 const RATE: RangeInclusive<f64> = 0.0..=10_000_000.0;
 const MAX_COUNT: u32 = 10_000_000;
 const MAX_GROUP_COUNT: usize = 99;
+const MIN_FAULT_ZONE_COUNT: usize = 3;
 
 /// Checks the keys of one table, whose path with a trailing dot it holds.
 struct Table(String);
@@ -66,6 +67,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
         cluster.executor_host_count,
         1..=cluster.executor_count,
     )?;
+    root.check_value("cluster.zone_count", cluster.zone_count, 1..=VOTER_COUNT)?;
     root.check_value("cluster.executor_skew", cluster.executor_skew, SKEW)?;
     root.check_value("cluster.replica_count", cluster.replica_count, 0..=MAX_REPLICA_COUNT)?;
     root.check_value("cluster.ledger_record_count", cluster.ledger_record_count, 0..=1 << 31)?;
@@ -178,6 +180,13 @@ fn validate_event(
         (true, Some(Target::LedgerAll)) if loses_disk => {
             table.refuse("target", "the fault model lets at most 2 ledger nodes lose their disk")
         }
+        (true, Some(Target::Zone)) if scenario.cluster.zone_count < MIN_FAULT_ZONE_COUNT => {
+            let message = format!(
+                "with cluster.zone_count below {MIN_FAULT_ZONE_COUNT}, one zone has most voters"
+            );
+            table.refuse("target", message)
+        }
+        (true, Some(Target::Zone)) => table.check_value("count", event.count, 1..=1),
         (true, Some(Target::LedgerAll)) => table.check_value("count", event.count, 1..=5),
         (true, Some(Target::LedgerLeader)) => table.check_value("count", event.count, 1..=1),
         (true, Some(Target::LedgerFollower)) => {
