@@ -235,7 +235,7 @@ impl Generator<'_> {
         });
     }
 
-    /// A writer's transactions were rolled back or replayed. Each revert counts once.
+    /// A writer's acknowledged transactions were rolled back or replayed. Each revert counts once.
     pub(super) fn count_unrecovered_revert(&mut self, id: MatchId) {
         let session = self.matches.get_mut(&id).and_then(|game| game.session.as_mut());
         if let Some(LosslessRevert { key, had_standby }) =

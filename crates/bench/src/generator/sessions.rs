@@ -359,6 +359,7 @@ impl Generator<'_> {
             }
             client::Event::RolledBack { first, last, rollback } => {
                 session.departures.clear();
+                let was_acknowledged = first <= last.min(writer.answered_count);
                 writer.answered_count = writer.answered_count.max(last);
                 writer.handle.as_ref().map(Delegation::acknowledge_rollback);
                 session.is_finishing &= writer_index != 0;
@@ -366,6 +367,8 @@ impl Generator<'_> {
                 if first <= last {
                     let transactions = to_transactions(first, last);
                     self.record_event(Event::RolledBack { transactions, sequence: sequence.0 });
+                }
+                if was_acknowledged {
                     self.count_unrecovered_revert(id);
                 }
                 if writer_index == 0 {
@@ -373,9 +376,12 @@ impl Generator<'_> {
                 }
             }
             client::Event::Replayed { first, last, .. } if first <= last => {
+                let was_acknowledged = first <= writer.answered_count;
                 writer.answered_count = first - 1;
                 self.record_event(Event::Replayed { transactions: to_transactions(first, last) });
-                self.count_unrecovered_revert(id);
+                if was_acknowledged {
+                    self.count_unrecovered_revert(id);
+                }
             }
             client::Event::Started(started) => self.handle_start(id, &started),
             client::Event::Opened(state) => {
