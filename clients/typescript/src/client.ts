@@ -5,8 +5,22 @@ import { CLIENT_TARGET, Driver } from "./core/driver.js";
 import { Delegation } from "./delegation.js";
 import { createInvalidError, RefusedError } from "./errors.js";
 import { Handle } from "./handle.js";
-import { checkOptions } from "./option-names.js";
-import type { ClientOptions, DelegateOptions, HandleOptions } from "./options.js";
+import {
+  checkOptions,
+  CLIENT_OPTIONS,
+  DELEGATE_OPTIONS,
+  guardMethods,
+  HANDLE_OPTIONS,
+  JOIN_OPTIONS,
+  PROGRAM_CHANGE_OPTIONS,
+} from "./option-names.js";
+import type {
+  ClientOptions,
+  DelegateOptions,
+  HandleOptions,
+  JoinOptions,
+  ProgramChange,
+} from "./options.js";
 import { Records, type RecordsFields } from "./records.js";
 import { toBytes, Transaction } from "./transaction.js";
 import type { Assignment, DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.js";
@@ -41,24 +55,20 @@ export class Client {
       token,
       timeoutMs = 30_000,
       createSocket,
-    } = checkOptions(options);
+    } = checkOptions(options, CLIENT_OPTIONS, "Client");
     if (!createSocket && !("WebSocket" in globalThis)) {
       throw createInvalidError(
         'this runtime has no WebSocket: pass createSocket, or use connect from "@leasehold/client/node"',
       );
     }
-    this.#driver = new Driver(
-      { ledgerUrls, createSocket },
-      // `checkOptions` checks the names of options, and one object may serve several methods.
-      { chainId, key, token, timeoutMs, ignoresUnknownArguments: true },
-    );
+    this.#driver = new Driver({ ledgerUrls, createSocket }, { chainId, key, token, timeoutMs });
     this.#timeoutMs = timeoutMs;
     if ("addEventListener" in globalThis) addEventListener("pagehide", this.#handlePageHide);
   }
 
   /** Reads `keys` at one height. The read is linearizable unless `minHeight` is set. */
   async read(keys: readonly string[], options: { minHeight?: number } = {}): Promise<Records> {
-    return new Records(await this.#call<RecordsFields>("read", { ...checkOptions(options), keys }));
+    return new Records(await this.#call<RecordsFields>("read", { ...options, keys }));
   }
 
   /** Yields the records with `prefix` in key order. Each page is read at its own height. */
@@ -98,7 +108,7 @@ export class Client {
   }
 
   /** Determines the outcome of an `OutcomeUnknownError`: its receipt, or null for no effect. */
-  resolveTransaction({
+  async resolveTransaction({
     transactionId,
     validUntilHeight,
   }: {
@@ -155,29 +165,26 @@ export class Client {
   }
 
   /** Opens a handle on one of this key's delegations, and fences the slot's previous holder. */
-  attach(nameOrNumber: string | number, options: HandleOptions = {}): Promise<Delegation> {
+  async attach(nameOrNumber: string | number, options: HandleOptions = {}): Promise<Delegation> {
     return this.#openHandle("attach", options, { delegation: nameOrNumber });
   }
 
   /** Opens a handle with a token from `issueToken` or `issueObserverToken`. It needs no key. */
-  join(
-    token: string,
-    options: Pick<HandleOptions, "subscribe" | "bufferBytes"> = {},
-  ): Promise<Delegation> {
+  async join(token: string, options: JoinOptions = {}): Promise<Delegation> {
     return this.#openHandle("join", options, { token });
   }
 
   /** Returns the delegation with this number, or this key's latest with this name. */
-  getDelegation(nameOrNumber: string | number): Promise<DelegationInfo> {
+  async getDelegation(nameOrNumber: string | number): Promise<DelegationInfo> {
     return this.#call("get_delegation", { delegation: nameOrNumber });
   }
 
   /** Returns this key's active and resumable delegations. */
-  listDelegations(): Promise<DelegationInfo[]> {
+  async listDelegations(): Promise<DelegationInfo[]> {
     return this.#call("list_delegations");
   }
 
-  listLeases(): Promise<readonly LeaseInfo[]> {
+  async listLeases(): Promise<readonly LeaseInfo[]> {
     return this.#call("list_leases");
   }
 
@@ -195,11 +202,8 @@ export class Client {
    * Starts the successor of a resumable delegation, optionally with another program or fuel.
    * The name's handles and tokens continue on it.
    */
-  async resume(
-    delegation: number,
-    change: Pick<DelegateOptions, "program" | "fuel"> = {},
-  ): Promise<Assignment> {
-    return this.#call("resume", { delegation, ...checkOptions(change) });
+  async resume(delegation: number, change: ProgramChange = {}): Promise<Assignment> {
+    return this.#call("resume", { delegation, ...change });
   }
 
   /** Refuses every new name of this key's principal with `prefix`, for good, which frees quota. */
@@ -208,16 +212,16 @@ export class Client {
   }
 
   /** Returns a bearer token with which HTTP requests read this key's private records. */
-  issueReaderToken(validityMs?: number): Promise<string> {
+  async issueReaderToken(validityMs?: number): Promise<string> {
     return this.#call("issue_reader_token", { validityMs });
   }
 
   /** Returns the ID of the principal that has this client's key. */
-  getOwnerId(): Promise<number> {
+  async getOwnerId(): Promise<number> {
     return this.#call("get_owner_id");
   }
 
-  getHeight(): Promise<number> {
+  async getHeight(): Promise<number> {
     return this.#call("get_height");
   }
 
@@ -233,7 +237,7 @@ export class Client {
 
   async #openHandle(method: string, options: HandleOptions, target: object): Promise<Delegation> {
     const input = {
-      ...checkOptions(options),
+      ...options,
       ...target,
       bufferBytes:
         options.bufferBytes && Math.min(Math.ceil(options.bufferBytes), MAX_BUFFER_BYTES),
@@ -252,3 +256,14 @@ export class Client {
     }
   }
 }
+
+guardMethods(Client.prototype, {
+  attach: [1, HANDLE_OPTIONS],
+  delegate: [1, DELEGATE_OPTIONS],
+  join: [1, JOIN_OPTIONS],
+  read: [1, { minHeight: 0 }],
+  // It takes a whole error.
+  resolveTransaction: [0],
+  resume: [1, PROGRAM_CHANGE_OPTIONS],
+  watch: [0, { prefix: 0, delegation: 0 }],
+});

@@ -1,7 +1,7 @@
 /** The application's view of a delegation. */
 
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
-import { checkOptions } from "./option-names.js";
+import { ADD_KEYS_OPTIONS, guardMethods, TOKEN_OPTIONS } from "./option-names.js";
 import type { AddKeysOptions, TokenOptions } from "./options.js";
 import { State, type StateFields } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
@@ -66,7 +66,7 @@ export class Delegation {
   /** Locks more keys in one ledger transaction, and resolves once a checkpoint has them. */
   async addKeys(keys: readonly string[], options: AddKeysOptions = {}): Promise<void> {
     await this.#call("add_keys", {
-      ...checkOptions(options),
+      ...options,
       keys,
       transaction: options.transaction?.getEncoding(),
     });
@@ -130,7 +130,7 @@ export class Delegation {
 
   /** Signs a token with which `Client.join` opens `slot`, on this delegation and its successors. */
   issueToken(slot: number, options: TokenOptions = {}): string {
-    return this.#callSync("issue_token", { ...checkOptions(options), slot }) as string;
+    return this.#callSync("issue_token", { ...options, slot }) as string;
   }
 
   /** Signs a token with which `Client.join` reads and subscribes. It lasts an hour by default. */
@@ -151,3 +151,8 @@ export class Delegation {
     return this.#handle.driver.callSync(this.#handle.id, method, input);
   }
 }
+
+guardMethods(Delegation.prototype, {
+  addKeys: [1, ADD_KEYS_OPTIONS],
+  issueToken: [1, TOKEN_OPTIONS],
+});

@@ -31,20 +31,54 @@ async function readPrivateText(path: string): Promise<string> {
   }
 }
 
+function isText(value: unknown): value is string {
+  return typeof value === "string" && value !== "";
+}
+
+function isTextList(value: unknown): value is string[] {
+  return Array.isArray(value) && value.every(isText);
+}
+
+interface Profile {
+  chainId: string;
+  http: string[];
+  key?: string;
+  ca?: string;
+}
+
+function parseProfile(text: string): Profile {
+  const { version, chain_id: chainId, http, key, ca, ...others } = parse(text);
+  if (version !== PROFILE_VERSION) throw new Error(`expected version = ${String(PROFILE_VERSION)}`);
+  const unknownKey = Object.keys(others).find((name) => !["voters", "replicas"].includes(name));
+  if (unknownKey !== undefined) throw new Error(`the key "${unknownKey}" is unknown`);
+  if (!isText(chainId)) throw new Error("expected chain_id, as text");
+  if (!isTextList(http) || http.length === 0)
+    throw new Error(
+      "expected http, the list of the ledger nodes' base URLs: this SDK connects to them, not to voters",
+    );
+  if ((key !== undefined && !isText(key)) || (ca !== undefined && !isText(ca)))
+    throw new Error("key and ca must be paths, or absent");
+  return { chainId, http, key, ca };
+}
+
+async function readProfile(path: string): Promise<Profile> {
+  const text = await readText(path);
+  try {
+    return parseProfile(text);
+  } catch (error) {
+    throw createInvalidError(`${path}: ${(error as Error).message}`);
+  }
+}
+
 /** Reads a profile with its key and certificate authority. */
 export async function loadProfile(path: string): Promise<ClientOptions> {
-  const { version, chain_id: chainId, http, key, ca } = parse(await readText(path));
-  if (version !== PROFILE_VERSION || typeof chainId !== "string" || !Array.isArray(http)) {
-    throw createInvalidError(
-      `${path}: expected version = ${String(PROFILE_VERSION)}, chain_id and http`,
-    );
-  }
-  const readSibling = async (file: unknown, read = readText): Promise<string | undefined> =>
-    typeof file === "string" ? read(resolve(dirname(path), file)) : undefined;
+  const { chainId, http, key, ca } = await readProfile(path);
+  const readSibling = async (file?: string, read = readText): Promise<string | undefined> =>
+    file && read(resolve(dirname(path), file));
   const authority = await readSibling(ca);
   return {
     chainId,
-    ledgerUrls: http.filter((url) => typeof url === "string"),
+    ledgerUrls: http,
     key: await readSibling(key, readPrivateText),
     createSocket: (url) => createNodeSocket(url, authority),
   };

@@ -1,64 +1,131 @@
-/** Refuses a misspelt option, which would silently have no effect. */
+/** Refuses an option that its method does not have, and which would silently have no effect. */
 
 import { createInvalidError } from "./errors.js";
-import type { AddKeysOptions, ClientOptions, DelegateOptions, TokenOptions } from "./options.js";
+import type {
+  AddKeysOptions,
+  ClientOptions,
+  DelegateOptions,
+  HandleOptions,
+  JoinOptions,
+  LockOptions,
+  ProgramChange,
+  TokenOptions,
+} from "./options.js";
 
-type OptionName =
-  keyof (AddKeysOptions & ClientOptions & DelegateOptions & TokenOptions) | "minHeight";
+/** The compiler checks that such a list has each option of `T`, and no other. */
+export type OptionNames<T> = Record<keyof T, 0>;
 
-/** One object may serve several methods, so each accepts the names of all. */
-const OPTION_NAMES: Record<OptionName, 0> = {
-  autoResume: 0,
+export const CLIENT_OPTIONS: OptionNames<ClientOptions> = {
+  chainId: 0,
+  createSocket: 0,
+  key: 0,
+  ledgerUrls: 0,
+  timeoutMs: 0,
+  token: 0,
+};
+
+export const JOIN_OPTIONS: OptionNames<JoinOptions> = {
   autoRevoke: 0,
   bufferBytes: 0,
-  bytesPerSecond: 0,
-  chainId: 0,
+  subscribe: 0,
+};
+
+export const HANDLE_OPTIONS: OptionNames<HandleOptions> = {
+  ...JOIN_OPTIONS,
+  autoResume: 0,
+  replay: 0,
+  replayTimeoutMs: 0,
+  slot: 0,
+};
+
+const LOCK_OPTIONS: OptionNames<LockOptions> = { fees: 0, refunds: 0, transaction: 0 };
+
+export const ADD_KEYS_OPTIONS: OptionNames<AddKeysOptions> = { ...LOCK_OPTIONS, requestId: 0 };
+
+export const PROGRAM_CHANGE_OPTIONS: OptionNames<ProgramChange> = { fuel: 0, program: 0 };
+
+export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
+  ...HANDLE_OPTIONS,
+  ...LOCK_OPTIONS,
+  ...PROGRAM_CHANGE_OPTIONS,
   checkpointIntervalMs: 0,
-  createSocket: 0,
   durationMs: 0,
   executor: 0,
-  fees: 0,
-  filterOnly: 0,
-  fuel: 0,
-  key: 0,
   keys: 0,
-  ledgerUrls: 0,
-  maxBytes: 0,
-  mayCall: 0,
-  mayFinish: 0,
-  minHeight: 0,
-  operations: 0,
   prefixes: 0,
   privatePrefixes: 0,
-  program: 0,
   randomSeed: 0,
-  readable: 0,
   reassign: 0,
-  refunds: 0,
   region: 0,
   remainders: 0,
   remoteStandby: 0,
-  replay: 0,
-  replayTimeoutMs: 0,
-  requestId: 0,
-  rules: 0,
-  slot: 0,
   standby: 0,
-  subscribe: 0,
   temporary: 0,
   tickMs: 0,
-  timeoutMs: 0,
-  token: 0,
-  transaction: 0,
-  transactionsPerSecond: 0,
-  validityMs: 0,
   weight: 0,
 };
 
-export function checkOptions<T extends object>(options: T, names: object = OPTION_NAMES): T {
+export const TOKEN_OPTIONS: OptionNames<TokenOptions> = {
+  bytesPerSecond: 0,
+  filterOnly: 0,
+  keys: 0,
+  maxBytes: 0,
+  mayCall: 0,
+  mayFinish: 0,
+  operations: 0,
+  readable: 0,
+  rules: 0,
+  transactionsPerSecond: 0,
+  validityMs: 0,
+};
+
+export function checkOptions<T extends object>(options: T, names: object, method: string): T {
   for (const [name, value] of Object.entries(options)) {
-    if (value !== undefined && !(name in names))
-      throw createInvalidError(`the option "${name}" is unknown`);
+    if (value !== undefined && !Object.hasOwn(names, name))
+      throw createInvalidError(`the option "${name}" is unknown to ${method}`);
   }
   return options;
+}
+
+/** The index of a method's parameter that takes options, and their names if they are limited. */
+type OptionParameter = readonly [index: number, names?: object];
+type Method = (...parameters: unknown[]) => unknown;
+
+function isPlainObject(value: unknown): value is object {
+  return value instanceof Object && Object.getPrototypeOf(value) === Object.prototype;
+}
+
+/**
+ * Makes each method of `prototype` check its options. JavaScript drops surplus arguments, so any
+ * other plain object counts as options too, of which none is known.
+ */
+export function guardMethods<T extends object>(
+  prototype: T,
+  optionParameters: Partial<Record<keyof T, OptionParameter>>,
+): void {
+  for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(prototype))) {
+    if (typeof value !== "function" || name === "constructor") continue;
+    const method = value as Method;
+    const isAsync = Object.prototype.toString.call(method) === "[object AsyncFunction]";
+    const [optionIndex, names] = optionParameters[name as keyof T] ?? [];
+    const checkParameter = (parameter: unknown, index: number): void => {
+      if (index !== optionIndex) {
+        if (isPlainObject(parameter)) checkOptions(parameter, {}, name);
+      } else if (names && parameter !== undefined) {
+        if (typeof parameter !== "object" || parameter === null)
+          throw createInvalidError(`the options of ${name} must be an object`);
+        checkOptions(parameter, names, name);
+      }
+    };
+    const guardedMethod: Method = function (this: T, ...parameters) {
+      try {
+        parameters.forEach(checkParameter);
+      } catch (error) {
+        if (isAsync) return Promise.reject(error as Error);
+        throw error;
+      }
+      return method.apply(this, parameters);
+    };
+    Object.defineProperty(prototype, name, { value: guardedMethod });
+  }
 }

@@ -35,6 +35,9 @@ export interface HandleOptions {
   bufferBytes?: number;
 }
 
+/** A token names its slot, and cannot resume. */
+export type JoinOptions = Pick<HandleOptions, "subscribe" | "autoRevoke" | "bufferBytes">;
+
 /** An amount that moves between the integers at offset 0 of two records. */
 export interface Payment {
   source: string;
@@ -98,6 +101,8 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   /** From 1 to 8: that many times the checkpoint rate when the ledger is overloaded. */
   weight?: number;
 }
+
+export type ProgramChange = Pick<DelegateOptions, "program" | "fuel">;
 
 /** The records with one of these keys, or whose key starts with one of these prefixes. */
 export interface KeySet {

@@ -126,7 +126,7 @@ export class Transaction {
     this.#beginOperation();
     // `add` takes its offset as a number in this position.
     if (typeof offsets !== "object") throw createInvalidError("offsets must be an object");
-    const { sourceOffset = 0, targetOffset = 0 } = checkOptions(offsets, OFFSET_NAMES);
+    const { sourceOffset = 0, targetOffset = 0 } = checkOptions(offsets, OFFSET_NAMES, "transfer");
     const targetKey = encodeKey(target);
     const value = encodeInteger(amount, false, 4 + targetKey.length);
     writeUint32(value, 8, checkOffset(targetOffset));

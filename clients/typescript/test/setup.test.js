@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { chmod, cp, mkdtemp, readFile, rm } from "node:fs/promises";
+import { chmod, cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { basename, dirname, join } from "node:path";
 import { after, describe, test } from "node:test";
@@ -12,7 +12,7 @@ import { runInNewContext } from "node:vm";
 import { parse } from "smol-toml";
 import WebSocket from "ws";
 import { Client, Transaction } from "../dist/index.js";
-import { connect } from "../dist/node.js";
+import { connect, loadProfile } from "../dist/node.js";
 import { startFixture } from "./fixture.js";
 
 const { cluster, client, createClient, stop } = await startFixture("--tls");
@@ -34,6 +34,49 @@ describe("a client", { concurrency: true, timeout: 120_000 }, () => {
       const transaction = new Transaction();
       assert.throws(() => transaction.transfer("a", "b", 1, offsets), { code: "invalid" });
       await assert.rejects(client.write(transaction), /an earlier operation/);
+    }
+  });
+
+  test("refuses an option that only another method has", async () => {
+    const game = await client.delegate("options", { keys: ["options"], durationMs: undefined });
+    const expectRefusal = (name) => ({ code: "invalid", message: RegExp(`"${name}" is unknown`) });
+    assert.throws(() => game.issueToken(1, { durationMs: 1 }), expectRefusal("durationMs"));
+    assert.throws(() => game.issueToken(1, { slot: 2 }), expectRefusal("slot"));
+    assert.throws(() => client.listRecords("a", { minHeight: 1 }), expectRefusal("minHeight"));
+    for (const [name, call] of Object.entries({
+      program: (options) => game.resume(options),
+      timeoutMs: (options) => game.apply(new Transaction(), options),
+      standby: (options) => client.attach("options", options),
+      replay: (options) => client.join(game.issueObserverToken(), options),
+      validityMs: (options) => client.delegate("other", options),
+      keys: (options) => game.addKeys(["added"], options),
+      toString: (options) => client.read(["a"], options),
+    }))
+      await assert.rejects(call({ [name]: 1 }), expectRefusal(name));
+    await game.finish();
+  });
+
+  test("uses TLS for executors with any spelling of secure ledger URLs", async () => {
+    const { ledgerUrls } = await loadProfile(cluster.profilePath);
+    const respell = (scheme) => ledgerUrls.map((url) => `${url.replace("https", scheme)}/`);
+    for (const scheme of ["wss", "HTTPS"]) {
+      const other = await createClient({ ledgerUrls: respell(scheme) });
+      await (await other.delegate(scheme, { keys: [scheme] })).finish();
+    }
+    for (const urls of [respell("ftp"), ["ledger:7100"], [...ledgerUrls, ...respell("http")]])
+      await assert.rejects(createClient({ ledgerUrls: urls }), { code: "invalid" });
+  });
+
+  test("names the file and the cause of an invalid profile", async () => {
+    const [text, path] = [await readFile(cluster.profilePath, "utf8"), `${cluster.profilePath}.2`];
+    for (const [invalidText, cause] of [
+      [text.replace(/^ca =/m, "authority ="), '"authority" is unknown'],
+      [text.replace(/^key = .*/m, "key = 1"), "must be paths"],
+      [text.replace(/^http = [^\]]*\]/m, ""), "expected http"],
+      [`${text}[`, "TOML"],
+    ]) {
+      await writeFile(path, invalidText);
+      await assert.rejects(loadProfile(path), { message: RegExp(`^${path}: .*${cause}`) });
     }
   });
 

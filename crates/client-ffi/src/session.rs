@@ -25,7 +25,6 @@ const CLIENT_TARGET: u64 = 0;
 
 pub struct Session {
     client: Client,
-    ignores_unknown_arguments: bool,
     /// Woken when a call can continue or a handle has an event.
     waker: Waker,
     last_id: u64,
@@ -56,11 +55,10 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(client: Client, ignores_unknown_arguments: bool, waker: Waker) -> Self {
+    pub fn new(client: Client, waker: Waker) -> Self {
         Self {
             event_stream: client.create_event_stream(),
             client,
-            ignores_unknown_arguments,
             waker,
             last_id: CLIENT_TARGET,
             calls: FuturesUnordered::new(),
@@ -155,9 +153,7 @@ impl Session {
         let call = call.ok_or_else(|| {
             create_invalid_error(format!("target {target} has no method {method:?}"))
         })?;
-        if !self.ignores_unknown_arguments {
-            arguments.check_empty()?;
-        }
+        arguments.check_empty()?;
         Ok(call)
     }
 
@@ -345,7 +341,7 @@ mod tests {
         let (chain_id, seed) = (ChainId([1; 8]), [0; 32]);
         let config = CoreConfig { chain_id, node_count: 1, connections_per_executor: 1, seed };
         let client = Host::new(config, Time::ZERO).unwrap().create_client();
-        Session::new(client, false, Waker::noop().clone())
+        Session::new(client, Waker::noop().clone())
     }
 
     #[test]

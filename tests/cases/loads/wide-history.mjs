@@ -496,7 +496,12 @@ async function playMatch() {
   let [isOver, isFilled] = [false, false];
   const attachOwner = async () => {
     const { value, event } = await recordCall(match, "attach", () =>
-      pickItem(owners).attach(match.name, { ...options, autoResume: true }),
+      pickItem(owners).attach(match.name, {
+        replay: options.replay,
+        subscribe: options.subscribe,
+        autoRevoke: options.autoRevoke,
+        autoResume: true,
+      }),
     );
     if (value) owner = trackHandle(match, value, "owner");
     else if (["stale_delegation", "not_resumable", "resume_conflict"].includes(event.code))

@@ -343,7 +343,13 @@ export class Workload {
       const { value, error } = await this.#recordCall(
         match,
         "attach",
-        () => this.owners[nextHost].attach(match.name, { ...options, autoResume: true }),
+        () =>
+          this.owners[nextHost].attach(match.name, {
+            replay: options.replay,
+            subscribe: options.subscribe,
+            autoRevoke: options.autoRevoke,
+            autoResume: true,
+          }),
         { host: nextHost },
       );
       if (value) owner = this.#trackHandle(match, value, "owner", (host = nextHost));

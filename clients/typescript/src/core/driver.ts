@@ -12,6 +12,7 @@ import {
   type CoreExports,
   type Pointer,
 } from "./module.js";
+import { SocketUrls } from "./socket-urls.js";
 import { Socket, type SocketFactory } from "./sockets.js";
 import { createValue, readTerminatedText, readValue, viewContents } from "./values.js";
 
@@ -84,11 +85,12 @@ export class Driver {
   #client: Pointer;
   #timer?: ReturnType<typeof setTimeout>;
   #timerDeadline = Infinity;
+  readonly #socketUrls: SocketUrls;
   #isFlushQueued = false;
 
   constructor(options: DriverOptions, coreOptions: object) {
     this.#options = options;
-    if (options.ledgerUrls.length === 0) throw createInvalidError("ledgerUrls is empty");
+    this.#socketUrls = new SocketUrls(options.ledgerUrls);
     const input = createValue({
       ...coreOptions,
       nodeCount: options.ledgerUrls.length,
@@ -352,11 +354,8 @@ export class Driver {
 
   /** `peer` is the index of a ledger node, or the address of an executor. */
   #openSocket(id: number, peer: number | string): void {
-    const { ledgerUrls, createSocket } = this.#options;
-    const url =
-      typeof peer === "number"
-        ? `${(ledgerUrls[peer] ?? "").replace(/^http/, "ws").replace(/\/$/, "")}/v1/socket`
-        : `${ledgerUrls[0]?.startsWith("https:") ? "wss" : "ws"}://${peer}/`;
+    const { createSocket } = this.#options;
+    const url = this.#socketUrls.getUrl(peer);
     const connection = BigInt(id);
     const handleDisconnect = (reason: string): void => {
       this.#advanceCore(() => {

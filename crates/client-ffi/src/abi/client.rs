@@ -67,7 +67,6 @@ impl Client {
     ) -> Option<Box<Self>> {
         let create_client = || {
             let options = &mut Arguments::new(unbox_value(options))?;
-            let is_lenient = options.take_or("ignores_unknown_arguments", false)?;
             let (mut client, transport) = create(options)?;
             if let Some(seed) = options.take("key")? {
                 client = client.with_key(leasehold_client::protocol::SigningKey::from_seed(seed));
@@ -80,7 +79,7 @@ impl Client {
             }
             options.check_empty()?;
             let signal = Arc::<Signal>::default();
-            let session = Mutex::new(Session::new(client, is_lenient, signal.clone().into()));
+            let session = Mutex::new(Session::new(client, signal.clone().into()));
             Ok(Box::new(Self { session, signal, transport, process: ProcessToken::new() }))
         };
         catch_panic(create_client).flatten().map_err(set_last_error).ok()
