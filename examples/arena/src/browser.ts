@@ -10,10 +10,12 @@ import {
 } from "@leasehold/client";
 import { acquireSecret } from "./identity.js";
 import {
+  CHAIN_HEADER,
   Command,
   decodeWorld,
   getMatchPrefix,
   getWalletKey,
+  STALE_PAGE_STATUS,
   SWORD_KEY,
   type Session,
 } from "./records.js";
@@ -39,16 +41,17 @@ const KEY_SHIFTS = new Map([
   ["ArrowDown", [0, 50]],
 ]);
 
-const headers = { authorization: await acquireSecret() };
+const settings = (await (await fetch("settings")).json()) as ClientOptions;
+const headers = { authorization: await acquireSecret(), [CHAIN_HEADER]: settings.chainId };
 
 async function requestAction(action: string): Promise<Session> {
   const response = await fetch(action, { method: "POST", headers });
+  if (response.status === STALE_PAGE_STATUS) location.reload();
   const body = (await response.json()) as Session & { error: string };
   if (!response.ok) throw new Error(body.error);
   return body;
 }
 
-const settings = (await (await fetch("settings")).json()) as ClientOptions;
 const publicClient = new Client(settings);
 const model: Model = {
   session: await requestAction("session"),

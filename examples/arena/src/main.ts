@@ -9,6 +9,7 @@ import { fileURLToPath } from "node:url";
 import { Client, RefusedError } from "@leasehold/client";
 import { DevCluster, loadProfile } from "@leasehold/client/node";
 import { Game, GameError, type Player } from "./game.js";
+import { CHAIN_HEADER, STALE_PAGE_STATUS } from "./records.js";
 
 const EXECUTOR_RESTART_DELAY_MS = 2000;
 const PRESENCE_INTERVAL_MS = 500;
@@ -97,6 +98,9 @@ async function handleRequest({ url = "", method, headers }: IncomingMessage): Pr
   // Only the page itself may act, not another site that the browser has open.
   if (!action || method !== "POST" || !listOrigins().includes(headers.origin ?? ""))
     return createJson(404, { error: `Open ${listOrigins().join(" or ")}.` });
+  // A restart creates another chain, which a tab with the old settings could not show.
+  if ((headers[CHAIN_HEADER] ?? profile.chainId) !== profile.chainId)
+    return createJson(STALE_PAGE_STATUS, { error: "The game server has restarted." });
   try {
     const player = await game.findPlayer(headers.authorization ?? "");
     await action(player);

@@ -118,3 +118,7 @@ export function decodeWorld(records: {
 export function isDefeated({ seats, orders }: World, slot: number): boolean {
   return orders.has(slot) && seats.some((seat) => seat.slot === slot && seat.health === 0);
 }
+
+/** Names the chain of the page's settings. The game server refuses an action for another one. */
+export const CHAIN_HEADER = "arena-chain";
+export const STALE_PAGE_STATUS = 412;

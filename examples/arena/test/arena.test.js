@@ -10,16 +10,21 @@ import { Client } from "@leasehold/client";
 import WebSocket from "ws";
 import { launchBrowser } from "../../../tests/http/browser.js";
 
-const server = spawn(
-  process.execPath,
-  [fileURLToPath(new URL("../dist/main.js", import.meta.url))],
-  {
+let server;
+
+/** Returns the page's URL. */
+async function startServer(port = 0) {
+  server = spawn(process.execPath, [fileURLToPath(new URL("../dist/main.js", import.meta.url))], {
     stdio: ["ignore", "pipe", "inherit"],
-  },
-);
-after(() => server.kill() && once(server, "exit"));
-const [line] = await once(createInterface(server.stdout), "line");
-const url = line.replace("Play at ", "");
+    env: { ...process.env, PORT: port },
+  });
+  const [line] = await once(createInterface(server.stdout), "line");
+  return line.replace("Play at ", "");
+}
+
+const stopServer = () => server.kill() && once(server, "exit");
+after(stopServer);
+const url = await startServer();
 const browser = await launchBrowser();
 after(() => browser.close());
 const pageErrors = [];
@@ -281,6 +286,14 @@ test("completes a surrender during a reconnect", async () => {
   await cy.tap("#surrender");
   await cy.waitForText("#notice", "house won the match.");
   assert.ok(cy.notices.some((text) => text.includes("Your surrender is sent again.")));
+});
+
+test("reloads an open tab when the server has restarted with another chain", async () => {
+  await stopServer();
+  await Promise.all([cy.waitForEvent("load"), startServer(new URL(url).port)]);
+  await cy.waitForText("#wallet", /^100$/);
+  const headers = { origin: url, "arena-chain": settings.chainId };
+  assert.equal((await fetch(`${url}/play`, { method: "POST", headers })).status, 412);
 });
 
 test("refuses the actions of another site, and throws no error", async () => {
