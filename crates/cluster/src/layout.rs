@@ -116,6 +116,7 @@ impl<'a> Layout<'a> {
             index: index as NodeIndex,
             data_dir,
             genesis: directory.join("genesis.toml"),
+            start_marker_dir: None,
             client_listen: self.get_address(id, Service::Client),
             peer_listen: self.get_address(id, Service::Peer),
             http_listen: self.get_address(id, Service::Http),

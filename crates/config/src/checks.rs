@@ -21,6 +21,13 @@ pub fn resolve_tls_paths(file: &Path, tls: &mut Option<TlsFiles>) {
     }
 }
 
+/// For a region or a zone, in which a stray space would otherwise name another one.
+pub fn trim_label(key: &str, label: &mut Option<String>) -> Result<(), InvalidKey> {
+    let Some(text) = label else { return Ok(()) };
+    *text = text.trim().to_owned();
+    check_name(key, text)
+}
+
 pub fn check_name(key: &str, name: &str) -> Result<(), InvalidKey> {
     if (1..=MAX_NAME_BYTES).contains(&name.len()) {
         return Ok(());

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checks::{
     check_address, check_limits, check_listen_address, check_name, check_voters, resolve_path,
-    resolve_tls_paths,
+    resolve_tls_paths, trim_label,
 };
 use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml};
 
@@ -74,13 +74,13 @@ impl ExecutorConfig {
             resolve_path(path, &mut config.key);
             config.lease_file.iter_mut().for_each(|file| resolve_path(path, file));
             resolve_tls_paths(path, &mut config.tls);
+            trim_label("region", &mut config.region)?;
             config.validate()
         })
     }
 
     fn validate(&self) -> Result<(), InvalidKey> {
         check_name("name", &self.name)?;
-        self.region.iter().try_for_each(|region| check_name("region", region))?;
         check_limits(self.limits)?;
         check_listen_address("listen", self.listen, &self.tls)?;
         check_listen_address("http_listen", self.http_listen, &self.tls)?;
@@ -119,7 +119,10 @@ impl ExecutorConfig {
 
     /// For `listen` and `http_listen`.
     pub fn load_server_tls(&self) -> io::Result<Option<Arc<ServerConfig>>> {
-        self.tls.as_ref().map(TlsFiles::load_server_config).transpose()
+        self.tls
+            .as_ref()
+            .map(|tls| tls.load_server_config(Some(&self.advertised_address)))
+            .transpose()
     }
 
     /// For connections to `voters`.

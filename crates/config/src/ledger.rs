@@ -26,6 +26,9 @@ pub struct LedgerConfig {
     pub data_dir: PathBuf,
     /// Outside `data_dir`, so that a node that lost its disk starts with the same command.
     pub genesis: PathBuf,
+    /// Where a voter records that the chain has started. It must be writable, and outlive
+    /// `data_dir`. The default is `started`, beside `genesis`.
+    pub start_marker_dir: Option<PathBuf>,
     pub client_listen: SocketAddr,
     pub peer_listen: SocketAddr,
     pub http_listen: SocketAddr,
@@ -57,6 +60,7 @@ impl LedgerConfig {
         load_versioned_toml(path, |config: &mut Self| {
             resolve_path(path, &mut config.data_dir);
             resolve_path(path, &mut config.genesis);
+            config.start_marker_dir.iter_mut().for_each(|directory| resolve_path(path, directory));
             resolve_tls_paths(path, &mut config.tls);
             config.validate()
         })
@@ -77,6 +81,9 @@ impl LedgerConfig {
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }
+        if self.start_marker_dir.as_ref().is_some_and(|path| path.starts_with(&self.data_dir)) {
+            return Err(InvalidKey::new("start_marker_dir", "it must be outside `data_dir`"));
+        }
         Ok(())
     }
 
@@ -91,7 +98,8 @@ impl LedgerConfig {
     /// Returns the empty file that says that the chain has started. It has a directory of its own,
     /// so that a node needs no write access to its configuration.
     pub fn get_start_marker_path(&self, chain_id: ChainId) -> PathBuf {
-        self.genesis.with_file_name("started").join(chain_id.to_string())
+        let default = || self.genesis.with_file_name("started");
+        self.start_marker_dir.clone().unwrap_or_else(default).join(chain_id.to_string())
     }
 
     /// The `bind` functions must be called inside a tokio runtime.
@@ -109,7 +117,11 @@ impl LedgerConfig {
     }
 
     fn bind_public_listener(&self, address: SocketAddr) -> io::Result<Listener> {
-        let tls = self.tls.as_ref().map(TlsFiles::load_server_config).transpose()?;
+        let replica = self.replicas.iter().find(|replica| replica.index == self.index);
+        let own_address = self.voters.get(usize::from(self.index));
+        let own_address = own_address.or(replica.map(|replica| &replica.address));
+        let load_tls = |tls: &TlsFiles| tls.load_server_config(own_address.map(String::as_str));
+        let tls = self.tls.as_ref().map(load_tls).transpose()?;
         Listener::bind(address, tls, self.limits)
     }
 }

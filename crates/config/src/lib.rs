@@ -12,7 +12,7 @@ mod loader;
 mod profile;
 mod writer;
 
-pub use checks::check_name;
+pub use checks::trim_label;
 pub use executor::*;
 pub use genesis::*;
 pub use keys::*;

@@ -49,6 +49,7 @@ impl Generator<'_> {
             index: ledger.index,
             data_dir: service.get_state_directory(),
             genesis: GENESIS_FILE.into(),
+            start_marker_dir: None,
             client_listen: (network.listen, network.client_port).into(),
             peer_listen: (network.listen, network.peer_port).into(),
             http_listen: (network.listen, network.http_port).into(),

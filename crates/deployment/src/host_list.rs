@@ -5,7 +5,9 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use leasehold_config::{ConfigError, DEFAULT_EXECUTOR_CAPACITY, InvalidKey, load_versioned_toml};
+use leasehold_config::{
+    ConfigError, DEFAULT_EXECUTOR_CAPACITY, InvalidKey, load_versioned_toml, trim_label,
+};
 use leasehold_protocol::limits::{MAX_KEY_BYTES, VOTER_COUNT};
 use leasehold_protocol::{NodeIndex, Parameters};
 use serde::Deserialize;
@@ -112,6 +114,7 @@ impl HostList {
                     .map_err(|error| InvalidKey::new("public_ca", error))?;
             }
             hosts.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
+            hosts.trim_labels()?;
             hosts.check_hosts()?;
             hosts.check_names()?;
             hosts.check_ports()
@@ -144,6 +147,13 @@ impl HostList {
         let certificates = blocks.iter().filter(|block| block.tag() == "CERTIFICATE");
         let format = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
         Ok(certificates.map(|block| pem::encode_config(block, format)).collect())
+    }
+
+    fn trim_labels(&mut self) -> Result<(), InvalidKey> {
+        for (index, executor) in self.executors.iter_mut().enumerate() {
+            trim_label(&format!("executor[{index}].region"), &mut executor.region)?;
+        }
+        Ok(())
     }
 
     fn check_hosts(&self) -> Result<(), InvalidKey> {
@@ -191,13 +201,6 @@ impl HostList {
             if !names.insert(name.clone()) {
                 return Err(InvalidKey::new(key, format!("the name {name:?} is taken")));
             }
-        }
-        for (index, executor) in self.executors.iter().enumerate() {
-            let key = format!("executor[{index}].region");
-            executor
-                .region
-                .iter()
-                .try_for_each(|region| leasehold_config::check_name(&key, region))?;
         }
         for (index, application) in self.applications.iter().enumerate() {
             if application.prefixes.iter().any(|prefix| prefix.len() > MAX_KEY_BYTES) {

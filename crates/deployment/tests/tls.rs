@@ -30,7 +30,7 @@ fn issue_certificate(directory: &TempDir, identity: NodeIdentity, name: &str) ->
 
 /// Verifies the certificate in `files` as of 1970, which is the clock of a machine that lost it.
 fn verify_certificate(files: &TlsFiles) -> Result<(), leasehold_net::rustls::Error> {
-    let provider = files.load_server_config().unwrap().crypto_provider().clone();
+    let provider = files.load_server_config(None).unwrap().crypto_provider().clone();
     let roots = load_roots(&files.ca).unwrap().into();
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider).build().unwrap();
     let certificate = CertificateDer::from_pem_file(&files.certificate).unwrap();

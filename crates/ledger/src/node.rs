@@ -30,7 +30,7 @@ use crate::prefault::run_prefaulter;
 use crate::published_digest::DigestFile;
 use crate::runtimes::Runtimes;
 use crate::sequencer_thread::{SequencerHandle, SequencerThread};
-use crate::start_marker::create_marker;
+use crate::start_marker::{check_marker, create_marker};
 use crate::validator::{Validator, run_validator};
 
 /// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
@@ -55,11 +55,11 @@ pub fn run_ledger(
         .limits
         .fit_open_file_limit_with_reserve(DESCRIPTORS_PER_CONNECTION, PEER_DESCRIPTORS);
     let genesis = config.load_genesis()?;
+    let has_chain_started = check_marker(&config, genesis.chain_id)?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let had_snapshot = snapshot.is_some();
     let (position, state, first_state_hash) =
         load_checked_state(&config, &genesis, &mut storage, snapshot, true)?;
-    let has_chain_started = config.get_start_marker_path(genesis.chain_id).try_exists()?;
     if has_chain_started {
         storage.expect_entries();
     }

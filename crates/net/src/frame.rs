@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use leasehold_protocol::wire::FRAME_HEADER_BYTES;
-use leasehold_protocol::{Error, check_limit};
+use leasehold_protocol::Error;
+use leasehold_protocol::wire::{FRAME_HEADER_BYTES, decode_frame_header};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -170,10 +170,10 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Returns the size of the first frame with its header, or of the header until that is known.
     fn get_frame_bytes(&self) -> io::Result<usize> {
-        let length = self.buffer.first_chunk().map_or(0, |header| u32::from_le_bytes(*header));
-        check_limit("the frame's size in bytes", length as usize, self.max_frame_bytes)
+        let header = self.buffer.first_chunk().copied().unwrap_or_default();
+        let length = decode_frame_header(header, self.max_frame_bytes)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        Ok(FRAME_HEADER_BYTES + length as usize)
+        Ok(FRAME_HEADER_BYTES + length)
     }
 
     /// Returns the size that the buffer may have for the incomplete frame. Cancel-safe.

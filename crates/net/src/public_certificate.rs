@@ -29,14 +29,22 @@ pub struct PublicTlsFiles {
 #[derive(Debug)]
 pub(crate) struct CertificateResolver {
     private: Arc<CertifiedKey>,
+    /// This node's host, if that is an IP address.
+    own_address: Option<ServerName<'static>>,
     /// The last pair that was valid, because a renewal replaces its two files one after the other.
     public: RwLock<Option<Arc<CertifiedKey>>>,
 }
 
 impl CertificateResolver {
     /// A thread reads `files` for as long as the resolver lives, so no handshake waits for a disk.
-    pub fn start(private: CertifiedKey, files: PublicTlsFiles) -> io::Result<Arc<Self>> {
-        let resolver = Arc::new(Self { private: private.into(), public: RwLock::default() });
+    pub fn start(
+        private: CertifiedKey,
+        files: PublicTlsFiles,
+        own_host: Option<ServerName<'static>>,
+    ) -> io::Result<Arc<Self>> {
+        let own_address = own_host.filter(|host| matches!(host, ServerName::IpAddress(_)));
+        let resolver =
+            Arc::new(Self { private: private.into(), own_address, public: RwLock::default() });
         let mut logged_error = None;
         resolver.reload_files(&files, &mut logged_error);
         let weak_resolver = Arc::downgrade(&resolver);
@@ -74,9 +82,11 @@ impl CertificateResolver {
 }
 
 impl ResolvesServerCert for CertificateResolver {
-    /// A client that connects to an IP address names no server, and gets the public certificate.
+    /// A client that connects to an IP address names no server, and is assumed to expect this
+    /// node's. If the host is a DNS name instead, only the public certificate can have an address.
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         let name = hello.server_name().and_then(|name| ServerName::try_from(name).ok());
+        let name = name.or_else(|| self.own_address.clone());
         let public = self.get_public_certificate().filter(|public| {
             name.is_none_or(|name| check_certificate_name(&public.cert[0], &name).is_ok())
         });

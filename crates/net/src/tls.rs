@@ -44,11 +44,14 @@ impl TlsFiles {
         })
     }
 
-    /// For listeners whose clients are anonymous.
-    pub fn load_server_config(&self) -> io::Result<Arc<ServerConfig>> {
+    /// For listeners whose clients are anonymous. They reach this node at `own_address`.
+    pub fn load_server_config(&self, own_address: Option<&str>) -> io::Result<Arc<ServerConfig>> {
         let private = load_certified_key(&self.certificate, &self.key)?;
         let resolver: Arc<dyn ResolvesServerCert> = match &self.public {
-            Some(files) => CertificateResolver::start(private, files.clone())?,
+            Some(files) => {
+                let own_host = own_address.map(crate::parse_server_name).transpose()?;
+                CertificateResolver::start(private, files.clone(), own_host)?
+            }
             None => Arc::new(SingleCertAndKey::from(private)),
         };
         build_server_config(WebPkiClientVerifier::no_client_auth(), resolver)

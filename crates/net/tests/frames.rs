@@ -30,6 +30,15 @@ async fn reassembles_frames_of_every_size() {
 }
 
 #[tokio::test]
+async fn names_tls_if_the_peer_sends_an_alert_or_a_handshake() {
+    for record in [[21, 3, 3, 0, 2], [22, 3, 1, 1, 0]] {
+        let (mut output, mut reader) = create_pair(64);
+        output.write_all(&record).await.unwrap();
+        assert!(reader.read_frame().await.unwrap_err().to_string().contains("the peer uses TLS"));
+    }
+}
+
+#[tokio::test]
 async fn refuses_an_oversized_frame_from_its_header() {
     let (mut output, mut reader) = create_pair(64);
     output.write_u32_le(MAX_FRAME_BYTES as u32 + 1).await.unwrap();

@@ -216,12 +216,55 @@ async fn serves_and_reloads_the_operators_certificates_on_every_client_port() ->
         serde_json::from_str::<serde_json::Value>(&output).unwrap()["standby"].is_string()
     });
 
+    // A certificate for another host replaces none for a client that dials this host's address.
+    for (node, _) in nodes.clone() {
+        let directory = path.join("deployment/nodes").join(node);
+        first.issue_certificate(NodeIdentity::Ledger(99), "127.0.0.1", &directory, "public")?;
+    }
+    wait_for_issuer("deployment/nodes/games").await;
+
     install_certificates(&second);
     wait_for_issuer("second").await;
     fs::write(deployment.get_node_file("ledger-1", "public.pem"), "truncated")?;
     let log_path = path.join("ledger-1.log");
     wait_until(|| fs::read_to_string(&log_path).unwrap().contains("holds no PEM certificate"));
     wait_for_issuer("second").await;
+    Ok(())
+}
+
+#[test]
+fn starts_no_voter_that_cannot_record_the_start_of_the_chain() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    // Permissions would not stop root.
+    let unwritable = PathBuf::from("/proc/self/started");
+    let config = deployment.load_ledger_config("ledger-1")?;
+    let config = LedgerConfig { start_marker_dir: Some(unwritable), ..config };
+    save_toml(&path.join("unwritable.toml"), &config)?;
+    assert_failure(&path, "ledger --config unwritable.toml", "set start_marker_dir");
+    assert!(!config.data_dir.exists());
+
+    let markers = path.join("markers");
+    for node in VOTERS {
+        let config = deployment.load_ledger_config(node)?;
+        let config = LedgerConfig { start_marker_dir: Some(markers.clone()), ..config };
+        deployment.start_node("ledger", node, &config)?;
+    }
+    wait_until(|| markers.join(config.load_genesis().unwrap().chain_id.to_string()).exists());
+    Ok(())
+}
+
+#[test]
+fn removes_the_spaces_around_a_region() -> Result<()> {
+    let deployment = Deployment::create()?;
+    let path = deployment.get_path().join("hosts.toml");
+    fs::write(&path, fs::read_to_string(&path)?.replace("cores", "region = ' EU ', cores"))?;
+    deployment.run_command("init");
+    let path = deployment.get_node_file("games", "node.toml");
+    let text = fs::read_to_string(&path)?;
+    assert!(text.contains(r#"region = "EU""#), "{text}");
+    fs::write(&path, text.replace("EU", "EU "))?;
+    assert_eq!(ExecutorConfig::load(&path)?.region.as_deref(), Some("EU"));
     Ok(())
 }
 

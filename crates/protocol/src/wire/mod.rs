@@ -97,14 +97,31 @@ pub fn decode_messages<'a, T: Deserialize<'a>>(
     })
 }
 
+/// Returns the length of the frame's payload.
+#[inline]
+pub fn decode_frame_header(
+    header: [u8; FRAME_HEADER_BYTES],
+    max_bytes: usize,
+) -> Result<usize, Error> {
+    let length = u32::from_le_bytes(header) as usize;
+    match header {
+        _ if length <= max_bytes => Ok(length),
+        // The content types of a TLS alert and of a handshake, and a version of the record layer.
+        [21 | 22, 3, 1..=3, _] => Err(Error::Invalid(
+            "the peer uses TLS, and this side does not: a profile needs `ca`, and a node `[tls]`"
+                .to_owned(),
+        )),
+        _ => check_limit("the frame's size in bytes", length, max_bytes).map(|()| length),
+    }
+}
+
 /// Removes the first frame from `input` and returns its payload, once it is complete.
 #[inline]
 pub fn take_frame<'a>(input: &mut &'a [u8], max_bytes: usize) -> Result<Option<&'a [u8]>, Error> {
     let Some((header, rest)) = input.split_first_chunk::<FRAME_HEADER_BYTES>() else {
         return Ok(None);
     };
-    let length = u32::from_le_bytes(*header) as usize;
-    check_limit("the frame's size in bytes", length, max_bytes)?;
+    let length = decode_frame_header(*header, max_bytes)?;
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     *input = rest;
     Ok(Some(payload))
