@@ -26,7 +26,6 @@ Read or seen once, without a case.
 - Upload parts that go directly to the leader do not count as a sign of life (`confirm_transfer`).
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
-- A `program_error` that quotes a private record may become public if the owner of the abandoned match deletes that record (bug 242).
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).

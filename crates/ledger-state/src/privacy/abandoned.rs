@@ -14,8 +14,16 @@ impl State {
     /// If false, every viewer gets the same answer to `query`.
     pub fn needs_viewer(&self, query: &Query) -> bool {
         self.has_private_records()
-            || matches!(query, Query::Checkpoint(number) if self.find_delegation(*number)
-                .is_some_and(|row| !row.lineage.private_prefixes.is_empty()))
+            || match query {
+                Query::Checkpoint(number) => (self.find_delegation(*number))
+                    .is_some_and(|row| !row.lineage.private_prefixes.is_empty()),
+                Query::Delegations { .. }
+                | Query::UnreachableDelegation(_)
+                | Query::DelegationByName { .. }
+                | Query::DelegationByOrigin(_)
+                | Query::ListDelegations { .. } => true,
+                _ => false,
+            }
     }
 
     /// Whether the name of `row` was abandoned, and no longer holds its private `key`, which
@@ -32,8 +40,8 @@ impl State {
                 .is_none_or(|holder| holder.assignment.origin != origin)
     }
 
-    /// Whether the `program_error` of `info` may quote a record that was taken from its name, and is
-    /// still private. An archived name has no keys, so its private prefixes stand for them.
+    /// Whether the `program_error` of `info` may quote a record that was taken from its name. Such a
+    /// value may have been deleted or overwritten without ever being public, so no later event ends this.
     pub(super) fn hides_abandoned_text(&self, info: &DelegationInfo, viewer: Viewer<'_>) -> bool {
         let origin = info.assignment.origin;
         let latest = self.find_info(self.find_latest_number(origin), false);
@@ -42,7 +50,6 @@ impl State {
             continuation,
             Some(Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(_))))
         ) && !viewer.reads_name(info.owner, origin)
-            && info.private_prefixes.iter().any(|it| self.maps.private.overlaps_prefix(it))
     }
 
     /// Returns what the outcome of `holder` names when a request locks `key`. That is public, and

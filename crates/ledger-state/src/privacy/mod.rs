@@ -77,13 +77,6 @@ impl PrivatePrefixes {
         }
         false
     }
-
-    /// Whether a declared prefix begins `prefix`, or `prefix` begins one.
-    fn overlaps_prefix(&self, prefix: &str) -> bool {
-        let next = self.private_prefixes.iterate_from(prefix.as_bytes()).next();
-        next.is_some_and(|(entry, _)| entry.starts_with(prefix.as_bytes()))
-            || self.covers_key(prefix)
-    }
 }
 
 /// What a transaction and its receipt can show.
@@ -319,7 +312,7 @@ impl State {
             && (latest.is_some_and(|row| self.is_restricted(row, viewer))
                 || self.hides_abandoned_text(info, viewer))
         {
-            info.program_error = Some("the text is private until the outcome".to_owned());
+            info.program_error = Some("the text is private".to_owned());
         }
         let Some(row) = latest else { return };
         if let Some(keys) = &mut info.keys {

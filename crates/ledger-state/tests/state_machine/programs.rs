@@ -88,8 +88,14 @@ fn a_failed_match_is_not_reassigned_and_is_abandoned_with_its_message() {
 }
 
 #[test]
-fn program_error_stays_private_while_the_owner_has_delegated_its_private_records_again() {
-    for (old_prefix, new_prefix) in [("hand/", "hand/"), ("hand/", "hand/a"), ("hand/a", "hand/")] {
+fn program_error_stays_private_once_a_private_record_is_taken() {
+    // `None` deletes the record instead of delegating it again.
+    for (old_prefix, new_prefix) in [
+        ("hand/", Some("hand/")),
+        ("hand/", Some("hand/a")),
+        ("hand/a", Some("hand/")),
+        ("hand/", None),
+    ] {
         let mut ledger = Ledger::new();
         ledger.register_lease("executor");
         ledger.submit(OWNER, Body::DeployProgram(Bytes::copy_from_slice(MODULE))).unwrap();
@@ -100,7 +106,14 @@ fn program_error_stays_private_while_the_owner_has_delegated_its_private_records
         };
         let failed = ledger.submit_delegate(create_request("failed", old_prefix)).unwrap();
         ledger.commit_value(failed, "7", Some(Ending::ProgramFailed("ace is 7".to_owned())));
-        let next = ledger.submit_delegate(create_request("next", new_prefix)).unwrap();
+        let next = new_prefix
+            .map(|prefix| ledger.submit_delegate(create_request("next", prefix)).unwrap());
+        if next.is_none() {
+            let mut operations = Vec::new();
+            Operation::Delete { record: 0 }.encode(&mut operations);
+            let keys = KeyList::new(["hand/ace"]).unwrap();
+            ledger.submit(OWNER, Body::Write { keys, operations: operations.into() }).unwrap();
+        }
         let shows_text = |ledger: &Ledger, signer: Option<PublicKey>| {
             let (valid_until_height, access) = (Height(u64::MAX), Access::Reader);
             let token = signer.map(|signer| Token {
@@ -110,6 +123,7 @@ fn program_error_stays_private_while_the_owner_has_delegated_its_private_records
                 access,
             });
             let query = Query::Delegations { numbers: vec![failed.number], with_keys: false };
+            let token = token.filter(|_| ledger.state.needs_viewer(&query));
             let viewer = ledger.state.find_viewer(token.as_ref());
             format!("{:?}", ledger.state.answer_viewer(&query, viewer)).contains("ace is 7")
         };
@@ -120,8 +134,10 @@ fn program_error_stays_private_while_the_owner_has_delegated_its_private_records
         ledger.advance_blocks(limits::RESUMABLE_BLOCKS + 50);
         assert_eq!(ledger.answer_query(Query::Checkpoint(failed.number)), Answer::Checkpoint(None));
         assert_eq!(list_results(&ledger), [false, false, true], "the row is archived");
-        ledger.commit_value(next, "7", Some(Ending::new_finish(b"", &[])));
-        assert_eq!(list_results(&ledger), [true; 3]);
+        if let Some(next) = next {
+            ledger.commit_value(next, "8", Some(Ending::new_finish(b"", &[])));
+        }
+        assert_eq!(list_results(&ledger), [false, false, true], "no private prefix remains");
     }
 }
 
