@@ -137,15 +137,18 @@ pub fn list_restored_principals(
     if !restored.iter().any(can_administer) {
         let trusted =
             listed.iter().filter(|it| can_administer(it) && trusted_names.contains(&it.name));
+        let (saved_height, saved_principals) = last.unwrap_or((height, backup_principals));
         for mut rights in trusted.cloned() {
-            // The key in the file may have been withdrawn in favor of one that remains.
-            if restored.iter().any(|it| it.name == rights.name && !it.keys.is_empty()) {
-                rights.keys.clear();
+            // The key in the file may have been replaced, so only the ledger's last keys return.
+            rights.keys.clear();
+            if !restored.iter().any(|other| other.name == rights.name && !other.keys.is_empty()) {
+                rights.keys = log.list_last_keys(&rights.name, saved_height, saved_principals);
             }
             principal_log::add_rights(&mut restored, &rights);
         }
     }
-    let omitted_grants = diff_principals(&restored, &current);
+    let mut omitted_grants = diff_principals(&restored, &current);
+    omitted_grants.retain(|edit| matches!(edit, PrincipalEdit::Grant(_)));
     Ok((restored, omitted_grants))
 }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use leasehold_config::{InvalidKey, load_toml, save_durable_toml};
-use leasehold_protocol::{Height, Principal};
+use leasehold_protocol::{Height, Principal, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::principals::PRINCIPALS_FILE;
@@ -23,6 +23,15 @@ const LOG_VERSION: u32 = 3;
 pub enum PrincipalEdit {
     Grant(Principal),
     Withdraw(Principal),
+}
+
+impl PrincipalEdit {
+    fn apply_to(&self, principals: &mut Vec<Principal>) {
+        match self {
+            Self::Grant(rights) => add_rights(principals, rights),
+            Self::Withdraw(rights) => remove_namesake_rights(principals, rights),
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -108,12 +117,34 @@ impl PrincipalLog {
     }
 
     pub(crate) fn apply_edits(&self, principals: &mut Vec<Principal>) {
-        for LoggedEdit { edit, .. } in &self.edits {
-            match edit {
-                PrincipalEdit::Grant(rights) => add_rights(principals, rights),
-                PrincipalEdit::Withdraw(rights) => remove_namesake_rights(principals, rights),
+        self.edits.iter().for_each(|logged| logged.edit.apply_to(principals));
+    }
+
+    /// Returns the keys that the last unconfirmed withdrawal takes from principal `name`, among those
+    /// that the ledger had in the end. `saved_principals` are the ledger's at `saved_height`.
+    pub(crate) fn list_last_keys(
+        &self,
+        name: &str,
+        saved_height: Height,
+        saved_principals: &[Principal],
+    ) -> Vec<PublicKey> {
+        let mut confirmed = saved_principals.to_vec();
+        let later_edits = self.edits.iter().filter(|logged| logged.height > Some(saved_height));
+        later_edits.for_each(|logged| logged.edit.apply_to(&mut confirmed));
+        let Some(principal) = confirmed.iter_mut().find(|principal| principal.name == name) else {
+            return Vec::new();
+        };
+        let mut last_keys = Vec::new();
+        for logged in self.edits.iter().filter(|logged| logged.height.is_none()) {
+            if let PrincipalEdit::Withdraw(rights) = &logged.edit
+                && rights.name == name
+                && principal.keys.iter().any(|key| rights.keys.contains(key))
+            {
+                last_keys =
+                    principal.keys.extract_if(.., |key| rights.keys.contains(key)).collect();
             }
         }
+        last_keys
     }
 
     /// Returns what a command has withdrawn, and the ledger has not confirmed as granted since.

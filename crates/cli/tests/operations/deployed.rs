@@ -410,6 +410,34 @@ fn restores_no_withdrawn_key_of_a_trusted_administrator_that_has_another() -> Re
     Ok(())
 }
 
+#[test]
+fn restores_only_the_last_key_of_a_trusted_administrator() -> Result<()> {
+    let mut deployment = Deployment::create()?;
+    let path = deployment.get_path().to_owned();
+    deployment.start_voters()?;
+    let file_key = deployment.run_command("key show deployment/profiles/admin/signing.key");
+    let [second_key, last_key] = ["second.key", "last.key"].map(|file| {
+        deployment.run_command(&format!("key generate {file}"));
+        let key = deployment.run_command(&format!("key show {file}")).trim().to_owned();
+        deployment.run_command(&format!("principal grant admin --key {key} {ADMIN}"));
+        key
+    });
+    deployment.run_command(&format!("backup saved {ADMIN}"));
+    deployment.run_command(&format!("principal withdraw admin --key {} {ADMIN}", file_key.trim()));
+    deployment.kill_nodes();
+    for key in [&second_key, &last_key] {
+        run_leasehold(&path, &format!("principal withdraw admin --key {key} {ADMIN}")).unwrap_err();
+    }
+
+    let output = deployment.run_command("restore saved --trust admin");
+    assert!(!output.contains("left out"), "{output}");
+    deployment.start_voters()?;
+    let principals = deployment.run_command(&format!("principal list {SHOP}"));
+    let keys = [file_key.trim(), &second_key, &last_key];
+    assert_eq!(keys.map(|key| principals.contains(key)), [false, false, true], "{principals}");
+    Ok(())
+}
+
 /// A copied profile, like an SDK or a release without the principal log, leaves no record.
 #[test]
 fn restores_nothing_that_the_backup_has_withdrawn() -> Result<()> {
