@@ -152,6 +152,61 @@ fn deleting_another_record_does_not_raise_max_bytes() {
 }
 
 #[test]
+fn max_bytes_does_not_depend_on_the_size_of_a_hidden_record() {
+    let rules = [Rule::put(["wallet", "pool"]), Rule::delete("pool"), Rule::increase("pool")];
+    let options = TokenOptions {
+        max_bytes: 100,
+        readable: Some("wallet".into()),
+        ..TokenOptions::from_rules(rules)
+    };
+    let create_put = |record, length| Operation::Put { record, value: &[0; 200][..length] };
+    for (operations, expected) in [
+        (vec![create_put(0, 100)], None),
+        (vec![create_put(0, 101)], Some("too_large")),
+        (vec![create_put(1, 90)], None),
+        (vec![create_put(1, 91)], Some("too_large")),
+        (vec![create_put(1, 200)], Some("too_large")),
+        (vec![create_put(0, 60), create_put(1, 60)], Some("too_large")),
+        (vec![Operation::Delete { record: 1 }, create_put(0, 101)], Some("too_large")),
+        (vec![Operation::Add { record: 1, offset: 0, delta: 1 }, create_put(0, 100)], None),
+    ] {
+        for hidden_length in [None, Some(8), Some(91), Some(200), Some(1000)] {
+            let lengths = [Some(10), hidden_length, None, None, None];
+            let refusal = find_refusal(&options, lengths, &operations);
+            assert_eq!(refusal, expected, "{operations:?} beside {hidden_length:?}");
+        }
+    }
+}
+
+#[test]
+fn grows_only_the_hidden_records_that_a_rule_names() {
+    let votes = KeySet { keys: vec!["vote/ann".into()], prefixes: vec!["vote/".into()] };
+    let rules = [Rule::put(votes.clone()), Rule::increase(votes)];
+    let (options, readable) = (TokenOptions::from_rules(rules), Some(KeySet::from("chat")));
+    let error = TokenOptions { readable: readable.clone(), ..options.clone() }.to_scope();
+    assert!(error.unwrap_err().to_string().contains("\"vote/\", which `readable` hides"));
+
+    // An earlier release signs such a scope.
+    let scope = Scope { readable, ..options.to_scope().unwrap() }.resolve_keys(&KeyList::default());
+    let table = KeyTable::with_prefixes(KeyList::default(), KeyList::new(["vote/"]).unwrap());
+    let record = FIRST_NAMED_ID;
+    for operation in
+        [Operation::Put { record, value: b"1" }, Operation::Add { record, offset: 0, delta: 1 }]
+    {
+        let refusals = ["vote/ann", "vote/bob"].map(|key| {
+            let mut transaction = Vec::new();
+            KeyPreamble { names: [key].into_iter().collect(), ..KeyPreamble::default() }
+                .encode(&mut transaction);
+            operation.encode(&mut transaction);
+            let records = RecordSet::default();
+            let result = scope.check_transaction(&transaction, &records, &table, 1000, &mut 0);
+            result.err().map(|error| error.get_code())
+        });
+        assert_eq!(refusals, [None, Some("unauthorized")], "{operation:?}");
+    }
+}
+
+#[test]
 fn answers_alike_for_a_present_and_an_absent_hidden_key() {
     let own_keys = KeySet::from_prefix("hand/ann/");
     let options = TokenOptions {

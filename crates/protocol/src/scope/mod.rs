@@ -28,7 +28,7 @@ pub struct Scope {
     /// Allows calls of the delegation's program, which the rules do not limit.
     pub may_call: bool,
     /// A transaction may grow records only if those that the rules allow to `Put` then have at
-    /// most this many bytes in total.
+    /// most this many bytes in total. An unreadable record counts only if the transaction puts it.
     pub max_bytes: u32,
     pub transactions_per_s: u32,
     /// Counts the encoded operations.
@@ -92,8 +92,12 @@ pub struct KeySet {
 
 impl KeySet {
     pub fn contains(&self, key: &str) -> bool {
-        self.keys.iter().any(|listed| listed == key)
-            || self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+        self.keys.iter().any(|listed| listed == key) || self.contains_prefix(key)
+    }
+
+    /// Whether it has every key that starts with `prefix`.
+    pub fn contains_prefix(&self, prefix: &str) -> bool {
+        self.prefixes.iter().any(|listed| prefix.starts_with(listed))
     }
 
     /// Refuses a public `key` that is outside this set, which is a token's `readable`.

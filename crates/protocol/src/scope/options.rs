@@ -80,6 +80,7 @@ impl TokenOptions {
         }
         let readable = self.readable.clone();
         readable.iter().flat_map(|set| &set.keys).try_for_each(|key| check_key(key))?;
+        readable.iter().try_for_each(|readable| check_put_prefixes(&rules, readable))?;
         let scope = Scope {
             rules,
             readable,
@@ -164,6 +165,18 @@ fn merge_rules(rules: impl Iterator<Item = Rule>) -> Vec<Rule> {
         }
     }
     merged
+}
+
+/// `max_bytes` cannot count hidden records without revealing their sizes, so their number must be finite.
+fn check_put_prefixes(rules: &[Rule], readable: &KeySet) -> Result<(), Error> {
+    let put_rules = rules.iter().filter(|rule| rule.action == Action::Put);
+    let mut prefixes = put_rules.flat_map(|rule| &rule.keys.prefixes);
+    prefixes.find(|prefix| !readable.contains_prefix(prefix)).map_or(Ok(()), |prefix| {
+        Err(Error::Invalid(format!(
+            "the token may put under the prefix {prefix:?}, which `readable` hides: add that \
+             prefix to `readable`, or name each key in the rule"
+        )))
+    })
 }
 
 fn check_rule(rule: &Rule) -> Result<(), Error> {

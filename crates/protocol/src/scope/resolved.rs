@@ -95,8 +95,11 @@ impl Members {
     }
 
     fn contains_text(&self, key: &str) -> bool {
+        self.lists_key(key) || self.set.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    fn lists_key(&self, key: &str) -> bool {
         self.set.keys.binary_search_by(|listed| listed.as_str().cmp(key)).is_ok()
-            || self.set.prefixes.iter().any(|prefix| key.starts_with(prefix))
     }
 
     /// Returns the most that `contains_text` makes.
@@ -148,7 +151,10 @@ impl ResolvedScope {
         work: &mut usize,
     ) -> Result<(), Error> {
         let binding = &KeyBinding::new(transaction, table, false)?;
-        let mut pending = PendingRecords { records, table, binding, lengths: BTreeMap::new() };
+        let mut pending = PendingRecords::new(records, table, binding, None);
+        // What the holder can know of the same records. Only that decides about `max_bytes`.
+        let mut known = (self.get_read_filter())
+            .map(|filter| PendingRecords::new(records, table, binding, Some(filter)));
         *work += self.estimate_work(table, binding.count_names() + binding.get_released().len());
         // Each name is compared once, however many operations use it.
         let named: SmallVec<[_; 8]> = (FIRST_NAMED_ID..)
@@ -173,6 +179,9 @@ impl ResolvedScope {
                 return Err(create_scope_error(&operation, &pending));
             }
             pending.record_operation(&operation)?;
+            if let Some(known) = &mut known {
+                self.record_known_operation(known, &operation, work)?;
+            }
         }
         for &index in binding.get_released() {
             let key = pending.identify_index(index);
@@ -184,10 +193,55 @@ impl ResolvedScope {
                 )));
             }
         }
+        let known = known.as_ref().unwrap_or(&pending);
+        if !known.lengths.is_empty() {
+            self.check_own_size(known, work)?;
+        }
         if pending.lengths.is_empty() {
             return Ok(());
         }
-        self.check_growth(&pending, max_bytes, work)
+        check_owner_reserve(&pending, max_bytes)
+    }
+
+    /// A hidden record counts toward `max_bytes` only in the transaction that puts it. So the holder
+    /// may grow only those that a rule names, whose number is finite.
+    fn record_known_operation(
+        &self,
+        known: &mut PendingRecords<'_, '_>,
+        operation: &Operation<'_>,
+        work: &mut usize,
+    ) -> Result<(), Error> {
+        let ids = match *operation {
+            Operation::Put { record, .. } | Operation::Add { record, .. } => [Some(record), None],
+            Operation::Transfer { record, target, .. } => [Some(record), Some(target)],
+            _ => return known.record_operation(operation),
+        };
+        let is_put = matches!(operation, Operation::Put { .. });
+        for id in ids.into_iter().flatten() {
+            let index = known.binding.resolve_id(known.table, id)?;
+            *work += self.estimate_work(known.table, usize::from(id >= FIRST_NAMED_ID));
+            if !known.is_hidden(index) {
+                if !is_put {
+                    known.update_length(id, create_integer)?;
+                }
+            } else if is_put || known.is_created(index) {
+                let key = known.binding.get_key(known.table, index);
+                *work += self.estimate_work(known.table, 1);
+                if !self.iterate_sets().any(|set| set.lists_key(key)) {
+                    return Err(Error::Unauthorized(format!(
+                        "the token may not grow key {key:?}: it is not readable, so a rule must \
+                         name it, and a prefix is not enough"
+                    )));
+                }
+            }
+        }
+        if is_put { known.record_operation(operation) } else { Ok(()) }
+    }
+
+    /// Yields the keys of each rule, and the targets of each transfer.
+    #[inline]
+    fn iterate_sets(&self) -> impl Iterator<Item = &Members> {
+        self.rules.iter().flat_map(|(set, action)| [Some(set), action.get_targets()]).flatten()
     }
 
     /// Returns the work of comparing the text of `key_count` keys with the whole scope.
@@ -196,17 +250,14 @@ impl ResolvedScope {
         if key_count == 0 {
             return 0;
         }
-        let rule_sets =
-            self.rules.iter().flat_map(|(set, action)| [Some(set), action.get_targets()]);
-        let sets = rule_sets.flatten().chain(self.get_read_filter().map(|filter| &filter.0));
+        let sets = self.iterate_sets().chain(self.get_read_filter().map(|filter| &filter.0));
         let comparison_count: usize = sets.map(Members::count_comparisons).sum();
         key_count * (comparison_count + table.iterate_prefixes().count()) * COMPARISON_WORK
     }
 
-    fn check_growth(
+    fn check_own_size(
         &self,
         pending: &PendingRecords<'_, '_>,
-        max_bytes: usize,
         work: &mut usize,
     ) -> Result<(), Error> {
         let PendingRecords { records, table, binding, .. } = pending;
@@ -224,30 +275,16 @@ impl ResolvedScope {
                 _ => false,
             })
         };
-        let growth = pending.compute_growth(|_| true);
         // Deleting another record must not pay for the token's own.
-        if growth.is_none() && pending.compute_growth(is_own).is_none() {
+        if pending.compute_growth(|_| true).is_none() && pending.compute_growth(is_own).is_none() {
             return Ok(());
         }
         *work += self.estimate_work(table, indexes.len());
-        let own_records = indexes.clone().filter(is_own);
+        let own_records = indexes.filter(is_own);
         check_limit(
             "the size in bytes of the records that the token may put, which its max_bytes limits,",
             own_records.map(|index| pending.count_bytes(index, pending.get_length(index))).sum(),
             self.max_bytes,
-        )?;
-        let Some(growth) = growth else { return Ok(()) };
-        // A key that is only named does not count, or the result would show that it is absent.
-        let new_count = indexes.skip(records.len()).filter_map(|it| pending.get_length(it)).count();
-        if new_count > 0 {
-            let record_count = records.len() + new_count;
-            let subject = "the number of records to which a token may grow the delegation";
-            check_limit(subject, record_count, MAX_RECORDS - MAX_RECORDS / OWNER_RESERVE_DIVISOR)?;
-        }
-        check_limit(
-            "the total size in bytes to which a token may grow the records",
-            records.get_value_bytes() + table.get_named_bytes() + growth,
-            max_bytes - max_bytes / OWNER_RESERVE_DIVISOR,
         )
     }
 
@@ -338,15 +375,53 @@ impl ResolvedScope {
     }
 }
 
+fn check_owner_reserve(pending: &PendingRecords<'_, '_>, max_bytes: usize) -> Result<(), Error> {
+    let PendingRecords { records, table, binding, .. } = pending;
+    let Some(growth) = pending.compute_growth(|_| true) else { return Ok(()) };
+    // A key that is only named does not count, or the result would show that it is absent.
+    let new_indexes = (records.len() as RecordIndex..).take(binding.get_new_key_count());
+    let new_count = new_indexes.filter_map(|index| pending.get_length(index)).count();
+    if new_count > 0 {
+        let record_count = records.len() + new_count;
+        let subject = "the number of records to which a token may grow the delegation";
+        check_limit(subject, record_count, MAX_RECORDS - MAX_RECORDS / OWNER_RESERVE_DIVISOR)?;
+    }
+    check_limit(
+        "the total size in bytes to which a token may grow the records",
+        records.get_value_bytes() + table.get_named_bytes() + growth,
+        max_bytes - max_bytes / OWNER_RESERVE_DIVISOR,
+    )
+}
+
+fn create_integer(old_length: Option<usize>) -> Option<usize> {
+    old_length.or(Some(size_of::<u64>()))
+}
+
 /// The lengths that records would have after some operations. `None` is an absent record.
 struct PendingRecords<'a, 'b> {
     records: &'a RecordSet,
     table: &'a KeyTable,
     binding: &'a KeyBinding<'b>,
+    /// The records that it hides start as absent.
+    filter: Option<&'a ReadFilter>,
     lengths: BTreeMap<RecordIndex, Option<usize>>,
 }
 
-impl<'a> PendingRecords<'a, '_> {
+impl<'a, 'b> PendingRecords<'a, 'b> {
+    #[inline]
+    fn new(
+        records: &'a RecordSet,
+        table: &'a KeyTable,
+        binding: &'a KeyBinding<'b>,
+        filter: Option<&'a ReadFilter>,
+    ) -> Self {
+        Self { records, table, binding, filter, lengths: BTreeMap::new() }
+    }
+
+    fn is_hidden(&self, index: RecordIndex) -> bool {
+        self.filter.is_some_and(|filter| !filter.0.contains(self.identify_index(index)))
+    }
+
     /// An unknown ID is an original key that no rule has.
     #[inline]
     fn identify_id(&self, id: RecordId) -> KeyIdentity<'a> {
@@ -373,7 +448,7 @@ impl<'a> PendingRecords<'a, '_> {
     }
 
     fn get_old_length(&self, index: RecordIndex) -> Option<usize> {
-        (usize::from(index) < self.records.len())
+        (usize::from(index) < self.records.len() && !self.is_hidden(index))
             .then(|| self.records.get_value(index))?
             .map(<[u8]>::len)
     }
@@ -395,7 +470,6 @@ impl<'a> PendingRecords<'a, '_> {
 
     #[inline]
     fn record_operation(&mut self, operation: &Operation<'_>) -> Result<(), Error> {
-        let create_integer = |old: Option<usize>| old.or(Some(size_of::<u64>()));
         match *operation {
             Operation::Put { record, value } => self.update_length(record, |_| Some(value.len())),
             Operation::Delete { record } => self.update_length(record, |_| None),
