@@ -1,10 +1,7 @@
 //! The functions that a module may import. They only collect effects, and cost fuel by size.
 
 use leasehold_module::{HEADER_BYTES, IMPORT_MODULE};
-use leasehold_protocol::limits::{
-    MAX_CALL_BYTES, MAX_CREDITS, MAX_RECORD_BYTES, MAX_RECORDS, MAX_RESULT_BYTES,
-};
-use leasehold_protocol::{Error, KeyList, RecordIndex, check_key, check_limit};
+use leasehold_protocol::{CallEffects, Error, KeyList, RecordIndex, check_record_index};
 use wasmtime::{Engine, Linker, Memory, Result, Trap};
 
 use crate::frame::ABSENT;
@@ -31,11 +28,7 @@ pub(crate) struct HostState {
 /// What the present call has asked for.
 #[derive(Default)]
 pub(crate) struct Effects {
-    pub created: Vec<(String, Vec<u8>)>,
-    pub released: Vec<RecordIndex>,
-    pub credits: Vec<(RecordIndex, String, u64)>,
-    pub result: Option<Vec<u8>>,
-    pub reply: Option<Vec<u8>>,
+    pub call: CallEffects,
     pub rejection: Option<String>,
     pub log_lines: Vec<String>,
 }
@@ -84,9 +77,7 @@ fn read_bytes(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<Vec<
 }
 
 fn read_key(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<String> {
-    let key = String::from_utf8(read_bytes(caller, address, length)?)?;
-    check_key(&key)?;
-    Ok(key)
+    Ok(String::from_utf8(read_bytes(caller, address, length)?)?)
 }
 
 /// The result is one line without control characters, so it is safe in a log and on a terminal.
@@ -98,12 +89,7 @@ fn read_message(caller: &mut Caller<'_>, address: u32, length: u32) -> Result<St
 
 fn check_index(caller: &mut Caller<'_>, index: u32) -> Result<RecordIndex> {
     charge_fuel(caller, IMPORT_FUEL)?;
-    let record_count = caller.data().record_count;
-    if index as usize >= record_count {
-        let message = format!("record index {index} is not below the record count {record_count}");
-        return Err(Error::ProgramTrapped(message).into());
-    }
-    Ok(index as RecordIndex)
+    Ok(check_record_index(index as usize, caller.data().record_count)?)
 }
 
 /// The only import that writes memory, so it marks what it wrote as an instrumented store does.
@@ -134,16 +120,14 @@ fn create_record(
     value: u32,
     length: u32,
 ) -> Result<()> {
-    check_limit("the value's size in bytes", length as usize, MAX_RECORD_BYTES)?;
-    let record = (read_key(&mut caller, key, key_length)?, read_bytes(&mut caller, value, length)?);
-    let created = &mut caller.data_mut().effects.created;
-    created.push(record);
-    Ok(check_limit("the number of created records", created.len(), MAX_RECORDS)?)
+    let key = read_key(&mut caller, key, key_length)?;
+    let value = read_bytes(&mut caller, value, length)?;
+    Ok(caller.data_mut().effects.call.create_record(key, value)?)
 }
 
 fn release_key(mut caller: Caller<'_>, index: u32) -> Result<()> {
     let index = check_index(&mut caller, index)?;
-    caller.data_mut().effects.released.push(index);
+    caller.data_mut().effects.call.release_key(index);
     Ok(())
 }
 
@@ -154,23 +138,19 @@ fn add_credit(
     length: u32,
     amount: u64,
 ) -> Result<()> {
-    let credit =
-        (check_index(&mut caller, source)?, read_key(&mut caller, target, length)?, amount);
-    let credits = &mut caller.data_mut().effects.credits;
-    credits.push(credit);
-    Ok(check_limit("the number of credits", credits.len(), MAX_CREDITS)?)
+    let source = check_index(&mut caller, source)?;
+    let target = read_key(&mut caller, target, length)?;
+    Ok(caller.data_mut().effects.call.add_credit(source, target, amount)?)
 }
 
 fn set_result(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
-    check_limit("the result's size in bytes", length as usize, MAX_RESULT_BYTES)?;
-    caller.data_mut().effects.result = Some(read_bytes(&mut caller, address, length)?);
-    Ok(())
+    let result = read_bytes(&mut caller, address, length)?;
+    Ok(caller.data_mut().effects.call.set_result(result)?)
 }
 
 fn set_reply(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {
-    check_limit("the reply's size in bytes", length as usize, MAX_CALL_BYTES)?;
-    caller.data_mut().effects.reply = Some(read_bytes(&mut caller, address, length)?);
-    Ok(())
+    let reply = read_bytes(&mut caller, address, length)?;
+    Ok(caller.data_mut().effects.call.set_reply(reply)?)
 }
 
 fn set_rejection(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> {

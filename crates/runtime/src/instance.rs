@@ -6,8 +6,8 @@ use leasehold_module::{
     ADDED_FUNCTION_COUNT, CALL_EXPORT, HEADER_BYTES, INITIALIZE_EXPORT, MAX_STORE_BYTES,
     MEMORY_BYTES, MEMORY_EXPORT,
 };
-use leasehold_protocol::limits::{DEFAULT_FUEL, MAX_CALL_BYTES};
-use leasehold_protocol::{Error, check_limit};
+use leasehold_protocol::limits::DEFAULT_FUEL;
+use leasehold_protocol::{Error, check_input_size};
 use wasmtime::{Memory, Module, Store, Trap, TypedFunc};
 
 use crate::frame::{FRAME_START, write_frame};
@@ -95,7 +95,7 @@ impl Program {
         output.log_lines.clear();
         output.fuel = 0;
         if let Cause::Input { input, .. } = call.cause {
-            check_limit("the input's size in bytes", input.len(), MAX_CALL_BYTES)?;
+            check_input_size(input)?;
         }
         let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
         let Call { fuel_limit, .. } = *call;
@@ -124,11 +124,11 @@ impl Program {
                 (memory, find_written_range(header, frame.range.clone())),
                 frame.dense_start,
                 call,
-                &effects,
+                &effects.call,
                 &mut output.operations,
             ),
         };
-        (output.result, output.reply) = (effects.result, effects.reply);
+        (output.result, output.reply) = (effects.call.result, effects.call.reply);
         output.log_lines = effects.log_lines;
 
         let frame = take_frame_range(header, frame.range);

@@ -1,18 +1,13 @@
 //! Turns what a call left in its frame into the operations of a transaction.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::Range;
 
-use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RECORD_BYTES};
-use leasehold_protocol::{
-    Error, KeyIdentity, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, Span, check_limit,
-};
+use leasehold_protocol::{CallEffects, CallEncoder, Error, Operation, RecordId, RecordIndex, Span};
 use wide::u8x16;
 
 use crate::Call;
 use crate::frame::{ABSENT, get_table_range, iterate_table};
-use crate::imports::{Effects, get_guest_bytes};
+use crate::imports::get_guest_bytes;
 
 /// Values are compared in words, so most patches have one of a few lengths, which apply fastest.
 const WORD_BYTES: usize = 8;
@@ -23,11 +18,10 @@ pub(crate) fn encode_transaction(
     (memory, written): (&[u8], Range<usize>),
     dense_start: Option<usize>,
     call: &Call<'_>,
-    effects: &Effects,
+    effects: &CallEffects,
     output: &mut Vec<u8>,
 ) -> Result<(), Error> {
-    let mut names =
-        Names { keys: call.keys, preamble: KeyPreamble::default(), ids: BTreeMap::new() };
+    let mut encoder = CallEncoder::new(call.keys);
     let record_count = call.records.len();
     let (spans, data) = call.records.get_buffers();
     // With an intact table, the values are where they were, and their addresses ascend.
@@ -54,10 +48,9 @@ pub(crate) fn encode_transaction(
         if usize::from(index) >= call.keys.get_identity_count() && old == new {
             continue;
         }
-        let record = names.identify_record(index)?;
+        let record = encoder.identify_record(index)?;
         match (old, new) {
             (None, None) => {}
-            (Some(_), None) => Operation::Delete { record }.encode(output),
             (Some(old), Some(new)) if old.len() == new.len() => {
                 find_changed_runs(
                     old,
@@ -66,27 +59,10 @@ pub(crate) fn encode_transaction(
                     |run| encode_patch(record, run.start, &new[run], output),
                 );
             }
-            (_, Some(value)) => {
-                check_limit("the value's size in bytes", value.len(), MAX_RECORD_BYTES)?;
-                Operation::Put { record, value }.encode(output);
-                check_limit("the operations' size in bytes", output.len(), MAX_OPERATION_BYTES)?;
-            }
+            _ => CallEncoder::encode_value(record, new, output)?,
         }
     }
-    for (key, value) in &effects.created {
-        Operation::Put { record: names.name_key(key)?, value }.encode(output);
-    }
-    for &(source, ref target, amount) in &effects.credits {
-        Operation::Credit { record: names.identify_record(source)?, target, amount }.encode(output);
-    }
-    for &index in &effects.released {
-        let record = names.identify_record(index)?;
-        names.preamble.releases.push(record);
-    }
-    let operation_bytes = output.len();
-    names.preamble.encode(output);
-    output.rotate_left(operation_bytes);
-    Ok(())
+    encoder.encode_effects(effects, output)
 }
 
 /// Returns the indexes from the first to the last record that overlaps `written`.
@@ -101,33 +77,6 @@ fn find_written_indexes(memory: &[u8], written: Range<usize>, record_count: usiz
     };
     let later = iterate_table(memory, start..record_count);
     start..start + later.take_while(|&(address, _)| (address as usize) < written.end).count()
-}
-
-/// Gives the records of one transaction their IDs.
-struct Names<'a> {
-    keys: &'a KeyTable,
-    preamble: KeyPreamble<'a>,
-    ids: BTreeMap<&'a str, RecordId>,
-}
-
-impl<'a> Names<'a> {
-    #[inline]
-    fn identify_record(&mut self, index: RecordIndex) -> Result<RecordId, Error> {
-        if usize::from(index) < self.keys.get_identity_count() {
-            return Ok(index);
-        }
-        match self.keys.get_identity(index) {
-            KeyIdentity::Original(id) => Ok(id),
-            KeyIdentity::Named(key) => self.name_key(key),
-        }
-    }
-
-    fn name_key(&mut self, key: &'a str) -> Result<RecordId, Error> {
-        Ok(match self.ids.entry(key) {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => *entry.insert(self.preamble.push_name(key)?),
-        })
-    }
 }
 
 /// Compares `range` of all values at once, which is faster than a comparison per record. Each

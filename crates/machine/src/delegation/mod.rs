@@ -6,8 +6,9 @@ mod late_fees;
 use leasehold_protocol::limits::{DELEGATED_RECORD_BYTES, MAX_RESULT_BYTES};
 use leasehold_protocol::wire::{SlotClaim, SlotGrant, Snapshot};
 use leasehold_protocol::{
-    DelegationNumber, Ending, Error, Grant, KeyList, KeyPreamble, KeyTable, LogEntry, Origin,
-    RecordIndex, RecordSet, Sequence, SlotIndex, TransactionEntry, check_limit,
+    Budget, DelegationNumber, Ending, Error, Grant, KeyList, KeyPreamble, KeyTable, LogEntry,
+    Origin, RecordCredit, RecordIndex, RecordSet, Sequence, SlotIndex, TransactionEntry,
+    check_limit, iterate_credits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,35 @@ impl DelegationSize {
     #[inline]
     fn new(byte_count: usize, overhead_bytes: usize) -> Self {
         Self { byte_count, charged_bytes: byte_count + overhead_bytes }
+    }
+
+    /// Checks that a checkpoint fits a block, after a transaction has changed `old` into this size.
+    /// `final_operations` are those of a transaction that finishes the delegation.
+    #[inline(always)]
+    pub fn check_limits(
+        self,
+        old: Self,
+        budget: &Budget,
+        final_operations: Option<&[u8]>,
+    ) -> Result<(), Error> {
+        if let Some(operations) = final_operations {
+            check_final_size(budget, self.byte_count.max(old.byte_count), operations)?;
+        }
+        if self.byte_count > old.byte_count {
+            let max_bytes = budget.get_max_delegation_bytes();
+            check_limit("the total size of the records in bytes", self.byte_count, max_bytes)?;
+        }
+        Ok(())
+    }
+}
+
+#[inline(never)]
+fn check_final_size(budget: &Budget, value_bytes: usize, transaction: &[u8]) -> Result<(), Error> {
+    let (_, operations) = KeyPreamble::split(transaction)?;
+    let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
+    match iterate_credits(operations).count() {
+        0 => Ok(()),
+        credit_count => budget.check_final_credits(value_bytes, credit_bytes, credit_count),
     }
 }
 

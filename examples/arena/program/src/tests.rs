@@ -14,6 +14,7 @@ fn create_match(names: [&str; 2], sword_owner: &str) -> TestMatch<Arena> {
         ("m/seat/2", Some(&second[..])),
         ("arena/sword", Some(sword_owner.as_bytes())),
     ])
+    .with_prefixes(&["m/"])
 }
 
 fn start_match(names: [&str; 2], sword_owner: &str) -> TestMatch<Arena> {

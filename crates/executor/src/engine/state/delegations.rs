@@ -10,8 +10,8 @@ use leasehold_machine::{
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_PROGRAM_ERROR_BYTES, count_blocks};
 use leasehold_protocol::{
     AdditionEntry, AdditionGrant, Budget, DelegationNumber, Ending, Error, Grant, Height,
-    KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, RecordCredit, SlotState, Terms,
-    Time, check_credits, check_limit, count_grant_bytes, iterate_credits,
+    KeyPreamble, LeaseId, LogEntry, PrincipalId, PromotedMember, SlotState, Terms, Time,
+    check_credits, count_grant_bytes,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -433,16 +433,18 @@ impl DelegationWriter<'_> {
         let get_usage =
             |size, credit_bytes| Usage::new(size, credit_bytes, committed.get_charged_bytes());
         let check_size = |size: DelegationSize| {
+            size.check_limits(
+                old_size,
+                self.budget,
+                submission.result.map(|_| submission.operations),
+            )?;
             if credit_bytes > 0 {
-                let value_bytes = size.byte_count.max(old_size.byte_count);
-                check_final_size(self.budget, value_bytes, submission.operations)?;
                 let (old, new) = (get_usage(old_size, 0), get_usage(size, credit_bytes));
                 self.capacity.check_allowances(*owner, old, new, true)?;
             }
-            if size.byte_count > old_size.byte_count {
-                let max_bytes = self.budget.get_max_delegation_bytes();
-                check_limit("the total size of the records in bytes", size.byte_count, max_bytes)?;
-            } else if size.charged_bytes <= old_size.charged_bytes {
+            if size.byte_count <= old_size.byte_count
+                && size.charged_bytes <= old_size.charged_bytes
+            {
                 return Ok(());
             }
             let (old, new) = (get_usage(old_size, 0), get_usage(size, 0));
@@ -484,14 +486,6 @@ impl DelegationWriter<'_> {
         check_credits(operations, may_write)?;
         Ok(count_credit_charge(operations))
     }
-}
-
-/// Checks that the final checkpoint of `value_bytes` fits a block with the credits of `transaction`.
-#[inline(never)]
-fn check_final_size(budget: &Budget, value_bytes: usize, transaction: &[u8]) -> Result<(), Error> {
-    let (_, operations) = KeyPreamble::split(transaction)?;
-    let credit_bytes = iterate_credits(operations).map(RecordCredit::count_max_bytes).sum();
-    budget.check_final_credits(value_bytes, credit_bytes, iterate_credits(operations).count())
 }
 
 impl Index<DelegationIndex> for Delegations {

@@ -1,0 +1,82 @@
+//! `TestMatch` refuses what an executor refuses.
+
+use leasehold_program::{Context, Program, Result, TestMatch};
+
+struct Commands;
+
+impl Program for Commands {
+    fn handle_input(context: &mut Context, _: u8, input: &[u8]) -> Result {
+        context.set_value(0, *b"changed");
+        match &str::from_utf8(input).unwrap().split(' ').collect::<Vec<_>>()[..] {
+            ["create", key] => context.create_record(key, b"1"),
+            ["fill", count, length] => (0..count.parse().unwrap()).for_each(|index: usize| {
+                context.create_record(&format!("unit/{index}"), &vec![0; length.parse().unwrap()]);
+            }),
+            ["grow"] => context.set_value(1, vec![0; 65_537]),
+            ["release", key] => context.release_key(context.find_key(key).unwrap()),
+            ["reply"] => context.reply(&[0; 16_385]),
+            ["finish"] => context.finish(&[0; 257]),
+            ["credit", target] => context.add_credit(1, target, 1),
+            ["pay", target, amount] => {
+                context.add_credit(1, target, amount.parse().unwrap());
+                context.finish(b"");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn create_match() -> TestMatch<Commands> {
+    let balance = 5_u64.to_le_bytes();
+    TestMatch::new([
+        ("state", None),
+        ("pool", Some(&balance[..])),
+        ("item", None),
+        ("unit/a", None),
+    ])
+    .with_prefixes(&["unit/"])
+    .with_temporary_prefix("unit/temporary/", None)
+    .with_refund_sources(&["pool"])
+    .with_write_permissions(&["wallet/", "unit/"])
+}
+
+#[test]
+fn refuses_a_call_that_an_executor_refuses_and_changes_nothing() {
+    let long_input = "x".repeat(16_385);
+    for (slot, input, expected) in [
+        (0, "create other/1", "\"other/1\""),
+        (0, "create ", "key"),
+        (0, "fill 1021 1", "the number of records"),
+        (0, "fill 1 65537", "the value's size"),
+        (0, "fill 8 65536", "the total size of the records"),
+        (0, "grow", "the value's size"),
+        (0, "release unit/a", "owns its prefix"),
+        (0, "release pool", "a refund is paid from it"),
+        (0, "reply", "the reply's size"),
+        (0, "finish", "the result's size"),
+        (0, "credit wallet/ann", "finish"),
+        (0, "pay wallet/ann 6", "\"pool\""),
+        (0, "pay bank/ann 1", "\"bank/ann\""),
+        (0, "pay unit/temporary/1 1", "temporary prefix"),
+        (0, &long_input, "the input's size"),
+        (64, "", "the slot"),
+    ] {
+        let mut game = create_match();
+        let message = game.send_input(slot, input.as_bytes()).expect_err(input);
+        assert!(message.contains(expected), "{input}: {message}");
+        assert_eq!((game.get_value("state"), game.get_result()), (None, None), "{input}");
+    }
+}
+
+#[test]
+fn applies_created_records_releases_and_credits() {
+    let mut game = create_match();
+    for input in ["fill 1020 1", "create unit/7", "release item", "create unit/x", "pay wallet/a 5"]
+    {
+        game.send_input(63, input.as_bytes()).expect(input);
+    }
+    assert_eq!(game.get_value("unit/7"), Some(&b"1"[..]));
+    assert_eq!(game.get_value("pool"), Some(&[0; 8][..]));
+    assert_eq!(game.list_credits(), [("wallet/a", 5)]);
+}
