@@ -53,7 +53,6 @@ Read or seen once, without a case.
 
 - The simulator has [exemptions](bugs/bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
 - Its checker has [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
-- CI ignores the result of each case that `tests/cases/expected-failures.txt` marks as intermittent, also for fixed bugs.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 
