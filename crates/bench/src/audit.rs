@@ -13,8 +13,9 @@ use leasehold_client::Client;
 use leasehold_net::Connector;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
-    BUNDLE_KIND_NAME, Body, Commit, Expiry, LeaseId, Operation, SignedTransaction,
-    UnreachableReport, UnreachableRevoke, decode_bundle, decode_operations,
+    BUNDLE_KIND_NAME, Body, Commit, Expiry, LeaseId, NumberRange, NumberSelection, Operation,
+    RevokeWithdrawal, SignedTransaction, UnreachableReport, UnreachableRevoke, decode_bundle,
+    decode_operations,
 };
 use leasehold_rpc::limit_duration;
 use serde::Deserialize;
@@ -405,13 +406,21 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         }
         Body::Expire(Expiry::Reassign(delegations))
         | Body::Revoke(delegations)
+        | Body::WithdrawRevokes(RevokeWithdrawal {
+            selection: NumberSelection::List(delegations),
+            ..
+        })
         | Body::Close(delegations)
         | Body::Resume { delegations, .. } => (0, count_distinct(delegations.iter())),
         Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
         | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {
             (0, count_distinct(numbers.iter()))
         }
-        Body::RevokeRange { first, last, kept, .. } => {
+        Body::WithdrawRevokes(RevokeWithdrawal {
+            selection: NumberSelection::Range(NumberRange { first, last, kept }),
+            ..
+        })
+        | Body::RevokeRange { first, last, kept, .. } => {
             (0, count_distinct(kept.iter().chain([first, last])))
         }
         Body::ReportUnreachable(_) | Body::RevokeUnreachable(_) => (0, 1),

@@ -47,6 +47,7 @@ impl Class {
             Kind::Write | Kind::DeployProgram | Kind::RemoveProgram => Self::Direct,
             Kind::Extend
             | Kind::Revoke
+            | Kind::WithdrawRevoke
             | Kind::Close
             | Kind::CloseSlots
             | Kind::Register

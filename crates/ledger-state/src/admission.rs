@@ -6,9 +6,9 @@ use leasehold_protocol::limits::{
     MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
-    Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, Permission, Placement,
-    Principal, PrincipalId, PublicKey, SignedTransaction, Transaction, UnreachableReport,
-    UnreachableRevoke, check_limit,
+    Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, NumberSelection, Permission,
+    Placement, Principal, PrincipalId, PublicKey, SignedTransaction, Transaction,
+    UnreachableReport, UnreachableRevoke, check_limit,
 };
 
 use crate::State;
@@ -108,6 +108,10 @@ impl State {
             | Body::Revoke(numbers)
             | Body::Close(numbers) => check_batch(numbers.iter().copied()),
             Body::RevokeRange { first, last, kept, .. } => check_range(*first, *last, kept),
+            Body::WithdrawRevokes(withdrawal) => match &withdrawal.selection {
+                NumberSelection::List(numbers) => check_batch(numbers.iter().copied()),
+                NumberSelection::Range(range) => check_range(range.first, range.last, &range.kept),
+            },
             Body::Resume { delegations, placement, program_change } => {
                 self.check_fuel(program_change.fuel_limit)?;
                 self.check_placement(placement)?;
@@ -200,6 +204,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::PublishModel { .. }
         | Body::RevokeUnreachable(_)
         | Body::RevokeRange { .. }
+        | Body::WithdrawRevokes(_)
         | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),
         Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
             (permissions.contains(&Permission::Administer), "administer")

@@ -38,7 +38,7 @@ mod watches;
 
 pub use copy_quotas::CopyQuotas;
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
-pub use execute::{BlockPrefix, PendingBlock};
+pub use execute::{BlockPrefix, PendingBlock, Revoke, RevokeAuthor};
 pub use genesis::check_import;
 pub use listing::Listing;
 pub use payload::{has_payload, validate_payload};

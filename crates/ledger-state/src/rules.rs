@@ -73,6 +73,7 @@ define_rules! {
     administrators_reclaim: Three,
     indexes_withdrawn_delegations: Five,
     revokes_on_withdrawal: Three,
+    records_revoke_author: Six,
 
     // Joins
     remembers_additions: Four,

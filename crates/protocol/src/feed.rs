@@ -50,6 +50,7 @@ pub enum LeaseEvent {
         number: DelegationNumber,
         additions: AdditionNotice,
     },
+    /// A final revoke. It keeps the deadline of an automatic one that it follows.
     Revoked(DelegationNumber),
     /// Follows the `Committed` of its final checkpoint, if it has one.
     Ended {
@@ -101,6 +102,13 @@ pub enum LeaseEvent {
         slot: ModelSlot,
         byte_count: u32,
     },
+    /// An executor's own revoke in the block at `height`, which it may withdraw. It is repeated
+    /// before a `Promoted` with that delegation.
+    RevokedAutomatically {
+        number: DelegationNumber,
+        height: Height,
+    },
+    RevokeWithdrawn(DelegationNumber),
 }
 
 /// The bytes by which a lease's delegations may exceed their committed values.

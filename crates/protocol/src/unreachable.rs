@@ -6,7 +6,7 @@
 //! 2. The executor alone knows whether other writers still reach it. Once none has for
 //!    [`WRITER_SILENCE_TIMEOUT`], it submits an [`UnreachableRevoke`] or a [`crate::Body::RevokeRange`].
 //! 3. As after any revoke, it sends the final checkpoints, and the ledger reverts what is not back
-//!    after one lease TTL.
+//!    after one lease TTL. If a writer returns first, it submits a [`RevokeWithdrawal`] instead.
 
 use std::time::Duration;
 
@@ -41,4 +41,47 @@ pub struct UnreachableRevoke {
     pub height: Height,
     /// `None` names all, for one write.
     pub numbers: Option<Vec<DelegationNumber>>,
+}
+
+/// Withdraws automatic revokes of the delegations of `owner` on `lease`, and ignores final ones. It is
+/// signed with the key that registered the lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokeWithdrawal {
+    pub lease: LeaseId,
+    pub owner: PrincipalId,
+    /// The last block that the executor has processed. It names the revokes up to that block, and
+    /// none of a delegation that was promoted later.
+    pub height: Height,
+    pub selection: NumberSelection,
+}
+
+/// It is charged for the numbers that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NumberSelection {
+    List(Vec<DelegationNumber>),
+    Range(NumberRange),
+}
+
+/// The delegations from `first` to `last` inclusive, except `kept`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberRange {
+    pub first: DelegationNumber,
+    pub last: DelegationNumber,
+    /// In ascending order, between `first` and `last`.
+    pub kept: Vec<DelegationNumber>,
+}
+
+impl NumberSelection {
+    pub fn count_named(&self) -> usize {
+        match self {
+            Self::List(numbers) => numbers.len(),
+            Self::Range(range) => range.kept.len() + 2,
+        }
+    }
+}
+
+impl NumberRange {
+    pub fn contains(&self, number: DelegationNumber) -> bool {
+        (self.first..=self.last).contains(&number) && self.kept.binary_search(&number).is_err()
+    }
 }

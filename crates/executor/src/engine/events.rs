@@ -266,7 +266,8 @@ impl Engine {
             LeaseEvent::KeysAdded { number, additions } => {
                 self.start_addition(height, number, additions);
             }
-            LeaseEvent::Revoked(number) => {
+            LeaseEvent::RevokeWithdrawn(_) => {}
+            LeaseEvent::Revoked(number) | LeaseEvent::RevokedAutomatically { number, .. } => {
                 self.voters.transfers.loader.mark_revoked(number);
                 self.standby.groups.lost.record_revoke(number);
                 self.unreachable.remove_report(number);

@@ -5,6 +5,7 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
+use super::revocation::RevokeAuthor;
 use crate::State;
 
 /// The work per block of checking delegations after withdrawals, in comparisons of a key with a
@@ -37,7 +38,7 @@ impl PendingBlock {
             None => {
                 self.state.maps.indexes.insert_reclaimed(latest);
                 self.state.maps.indexes.remove_withdrawn(latest);
-                self.start_revocation(latest);
+                self.start_revocation(latest, RevokeAuthor::Principal);
             }
             Some(Continuation::Resumable) => {
                 self.abandon_delegation(latest, AbandonCause::Reclaimed);
@@ -55,6 +56,7 @@ impl PendingBlock {
         continuation: Continuation,
     ) -> Continuation {
         self.state.maps.indexes.remove_withdrawn(number);
+        self.state.maps.indexes.take_automatic(number);
         if !self.state.maps.indexes.take_reclaimed(number) {
             return continuation;
         }
@@ -88,7 +90,7 @@ impl PendingBlock {
             if row.revoke_height.is_none() && self.state.get_rules().indexes_withdrawn_delegations {
                 self.state.maps.indexes.insert_withdrawn(number);
             }
-            self.start_revocation(number);
+            self.start_revocation(number, RevokeAuthor::Principal);
         }
         comparison_count
     }

@@ -227,6 +227,7 @@ impl PendingBlock {
             });
             self.state.maps.indexes.insert_active(&row);
             self.announce_owner(primary, row.lineage.owner);
+            self.announce_automatic_revoke(primary, number);
             value_bytes += row.get_value_bytes();
             members.push(PromotedMember {
                 notice: row.to_notice(),

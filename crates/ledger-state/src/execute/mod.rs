@@ -29,6 +29,7 @@ mod ranking;
 mod reassignment;
 mod rebalancing;
 mod replay;
+mod revocation;
 mod settlement;
 mod temporary;
 mod unreachable;
@@ -44,6 +45,7 @@ use leasehold_protocol::{
 use self::checkpoint::PreparedCommit;
 use self::ranking::LeaseRanking;
 pub use self::replay::BlockPrefix;
+pub use self::revocation::{Revoke, RevokeAuthor};
 use crate::effects::{EffectLog, IncludedTransaction};
 use crate::load::FleetLoad;
 use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
@@ -337,6 +339,7 @@ impl PendingBlock {
             Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),
             Body::ReportUnreachable(report) => self.apply_unreachable_report(signer, report),
             Body::RevokeUnreachable(revoke) => self.apply_unreachable_revoke(revoke),
+            Body::WithdrawRevokes(withdrawal) => self.apply_revoke_withdrawal(withdrawal),
             Body::RevokeRange { lease, owner, height, first, last, kept } => {
                 self.apply_range_revoke(*lease, *owner, *height, *first..=*last, kept)
             }

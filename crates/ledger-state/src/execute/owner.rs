@@ -8,6 +8,7 @@ use leasehold_protocol::{
 use super::PendingBlock;
 use super::change::check_permission;
 use super::placement::PlacementRequest;
+use super::revocation::RevokeAuthor;
 use crate::delegation::Delegation;
 use crate::effects::ChangedRecords;
 
@@ -60,7 +61,9 @@ impl PendingBlock {
         lease: LeaseId,
     ) -> Result<Effect, Error> {
         self.state.get_live_lease(lease)?;
-        let numbers: Vec<_> = self.state.maps.indexes.iterate_unrevoked(lease, owner).collect();
+        let indexes = &self.state.maps.indexes;
+        let automatic = indexes.iterate_automatic(lease, owner).map(|(_, number)| number);
+        let numbers: Vec<_> = indexes.iterate_unrevoked(lease, owner).chain(automatic).collect();
         Ok(self.apply_revoke(owner, &numbers))
     }
 
@@ -157,24 +160,9 @@ impl PendingBlock {
             self.state.update_charged_row(number, |row| row.revoke_height = height);
         } else {
             self.find_active_row(owner, number)?;
-            self.start_revocation(number);
+            self.start_revocation(number, RevokeAuthor::Principal);
         }
         Ok(())
-    }
-
-    /// The delegation must be active.
-    pub(super) fn start_revocation(&mut self, number: DelegationNumber) {
-        // Repeating a revoke must not postpone its deadline.
-        let row = self.get_row(number);
-        if row.revoke_height.is_some() {
-            return;
-        }
-        self.state.maps.indexes.remove_active(&row);
-        let height = Some(self.get_height());
-        let row =
-            self.update_delegation(number, ChangedRecords::None, |row| row.revoke_height = height);
-        self.state.maps.indexes.insert_active(&row);
-        self.log.push_event(row.assignment.lease, LeaseEvent::Revoked(number));
     }
 
     fn close_one(&mut self, owner: PrincipalId, number: DelegationNumber) -> Result<(), Error> {

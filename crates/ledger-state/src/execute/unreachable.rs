@@ -8,6 +8,7 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
+use super::revocation::RevokeAuthor;
 use crate::{State, Viewer};
 
 impl State {
@@ -86,13 +87,13 @@ impl PendingBlock {
 
     fn revoke_assignments(&mut self, assignments: Vec<Assignment>) -> Result<Effect, Error> {
         for assignment in require_any(assignments)? {
-            self.start_revocation(assignment.number);
+            self.start_revocation(assignment.number, RevokeAuthor::Executor);
         }
         Ok(Effect::Batch { failures: Vec::new() })
     }
 
     /// A promotion keeps `start_height`, although the new executor has not seen the delegation.
-    fn is_promoted_after(&self, number: DelegationNumber, height: Height) -> bool {
+    pub(super) fn is_promoted_after(&self, number: DelegationNumber, height: Height) -> bool {
         self.state.get_rules().spares_promoted_delegations
             && self.get_row(number).membership.is_some_and(|it| it.promotion_height > height)
     }

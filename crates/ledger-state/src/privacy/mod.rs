@@ -123,6 +123,7 @@ impl<'a> Exposure<'a> {
             | Body::ReportUnreachable(_)
             | Body::RevokeUnreachable(_)
             | Body::RevokeRange { .. }
+            | Body::WithdrawRevokes(_)
             | Body::Close(_)
             | Body::CloseSlots { .. }
             | Body::Register(_)

@@ -20,6 +20,8 @@ define_map_set! {
         /// The set of `(number)` of active delegations that an administrator has revoked, and of
         /// `(number, WITHDRAWN_TAG)` of those that only a withdrawal has.
         reclaimed: ByteMap,
+        /// The set of `(number)` of active delegations that only their executor has revoked.
+        automatic_revokes: ByteMap,
         /// The set of `(owner, number)` of active and resumable delegations.
         owner_delegations: ByteMap,
         /// `(owner)` to the least delegation number that is yet to be checked after a withdrawal.
@@ -119,6 +121,32 @@ impl DelegationIndexes {
             find_first(&[lease, owner + 1])
         })
         .map(|[lease, owner, height]| (LeaseId(lease), PrincipalId(owner as u32), Height(height)))
+    }
+
+    pub fn insert_automatic(&mut self, number: DelegationNumber) {
+        self.automatic_revokes.insert_tuple(&[number.0]);
+    }
+
+    pub fn is_automatic(&self, number: DelegationNumber) -> bool {
+        self.automatic_revokes.get_value(&encode_tuple(&[number.0])).is_some()
+    }
+
+    /// Returns whether the delegation had an automatic revoke.
+    pub fn take_automatic(&mut self, number: DelegationNumber) -> bool {
+        let is_automatic = self.is_automatic(number);
+        if is_automatic {
+            self.automatic_revokes.remove_tuple(&[number.0]);
+        }
+        is_automatic
+    }
+
+    /// Yields each `revoke_height` of an automatic revoke with its delegation, the earliest first.
+    pub fn iterate_automatic(
+        &self,
+        lease: LeaseId,
+        owner: PrincipalId,
+    ) -> impl Iterator<Item = (Height, DelegationNumber)> {
+        self.iterate_revoked(lease, owner).filter(|&(_, number)| self.is_automatic(number))
     }
 
     pub fn insert_reclaimed(&mut self, number: DelegationNumber) {

@@ -116,7 +116,7 @@ fn random_blocks_have_every_kind_of_transaction_and_of_refusal() {
         unauthorized";
     let expected_kinds = "write delegate add_keys extend revoke resume close close_slots register \
         commit reassign reconfigure expire administer cordon publish_model set_quota \
-        report_unreachable retire_names deploy_program remove_program";
+        report_unreachable withdraw_revoke retire_names deploy_program remove_program";
     for (expected, seen) in
         [(expected_refusals, coverage.refusals), (expected_kinds, coverage.kinds)]
     {

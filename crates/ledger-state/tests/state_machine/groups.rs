@@ -1,6 +1,7 @@
 //! Groups: their epochs, the promotion of a standby, and the expiry of either lease.
 
 use crate::fixture::*;
+use crate::revoke_authors::{create_withdrawal, revoke_automatically};
 
 /// One delegation of the key `a`, whose group has an attached standby.
 struct Pair {
@@ -383,4 +384,22 @@ fn executors_revoke_omits_an_unnamed_delegation_that_was_promoted_after_its_heig
         pair.ledger.submit_batch(EXECUTOR, current).unwrap();
         assert!(pair.ledger.state.is_revoked(pair.number));
     }
+}
+
+#[test]
+fn only_the_new_primary_withdraws_a_revoke_and_only_once_it_has_seen_the_promotion() {
+    let mut pair = Pair::new();
+    let (number, before) = (pair.number, pair.get_info().assignment);
+    let height = revoke_automatically(&mut pair.ledger, before);
+    pair.change_group(pair.standby, GroupAction::Promote).unwrap();
+    let events = pair.ledger.get_events(pair.standby);
+    assert_eq!(events[1], LeaseEvent::RevokedAutomatically { number, height });
+    assert_matches!(&events[2], LeaseEvent::Promoted { members, .. } if members[0].is_revoked);
+
+    let (after, promotion_height) = (pair.get_info().assignment, pair.ledger.get_height());
+    for body in [create_withdrawal(before, promotion_height), create_withdrawal(after, height)] {
+        assert_matches!(pair.ledger.submit(EXECUTOR, body), Err(Error::NotFound(_)));
+    }
+    pair.ledger.submit(EXECUTOR, create_withdrawal(after, promotion_height)).unwrap();
+    assert_eq!(pair.ledger.get_events(pair.standby), [LeaseEvent::RevokeWithdrawn(number)]);
 }

@@ -33,6 +33,7 @@ mod refunds;
 mod regions;
 mod remainders;
 mod repeated_joins;
+mod revoke_authors;
 mod settlement;
 mod sharing;
 mod snapshots;

@@ -165,7 +165,19 @@ impl RequestGenerator {
             }
             _ => {
                 let (owner, height) = (info.owner, self.ledger.get_height());
-                Body::RevokeUnreachable(UnreachableRevoke { lease, owner, height, numbers: None })
+                let (first, last) = (DelegationNumber(0), DelegationNumber(u64::MAX));
+                let selection = NumberSelection::Range(NumberRange { first, last, kept: vec![] });
+                match self.random.random() {
+                    true => {
+                        Body::WithdrawRevokes(RevokeWithdrawal { lease, owner, height, selection })
+                    }
+                    false => Body::RevokeUnreachable(UnreachableRevoke {
+                        lease,
+                        owner,
+                        height,
+                        numbers: None,
+                    }),
+                }
             }
         })
     }

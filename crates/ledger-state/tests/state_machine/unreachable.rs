@@ -4,6 +4,11 @@ use leasehold_protocol::{UnreachableReport, UnreachableRevoke};
 
 use crate::fixture::*;
 
+/// Returns the event of an automatic revoke in the last block.
+pub fn create_revoke_event(ledger: &Ledger, number: DelegationNumber) -> LeaseEvent {
+    LeaseEvent::RevokedAutomatically { number, height: ledger.get_height() }
+}
+
 #[test]
 fn report_reaches_the_feed_and_never_ends_a_delegation() {
     let (mut ledger, first) = Ledger::with_delegation();
@@ -36,7 +41,7 @@ fn executor_revokes_only_delegations_that_it_has_seen_on_its_own_lease() {
     assert_matches!(ledger.submit(EXECUTOR, foreign), Err(Error::NotFound(_)));
 
     ledger.submit_batch(EXECUTOR, revoke(lease, None)).unwrap();
-    assert_eq!(ledger.get_events(lease), [LeaseEvent::Revoked(first.number)]);
+    assert_eq!(ledger.get_events(lease), [create_revoke_event(&ledger, first.number)]);
     assert!(!ledger.state.is_revoked(later.number));
     assert_matches!(ledger.submit(EXECUTOR, revoke(lease, None)), Err(Error::NotFound(_)));
     assert_eq!(ledger.get_effects().get_write_count(), 0);
@@ -82,7 +87,10 @@ fn range_revoke_omits_kept_later_and_outside_delegations() {
     ledger.advance_blocks(1);
     assert_eq!(ledger.create_transaction(EXECUTOR, revoke.clone()).get_footprint().delegations, 3);
     ledger.submit_batch(EXECUTOR, revoke.clone()).unwrap();
-    assert_eq!(ledger.get_events(below.lease), [first, inner, last].map(LeaseEvent::Revoked));
+    assert_eq!(
+        ledger.get_events(below.lease),
+        [first, inner, last].map(|number| create_revoke_event(&ledger, number))
+    );
     assert_matches!(ledger.submit(EXECUTOR, revoke), Err(Error::NotFound(_)));
     assert_eq!(ledger.get_effects().get_write_count(), 0);
     ledger.submit_batch(EXECUTOR, open).unwrap();

@@ -23,6 +23,7 @@ pub enum TransactionKind {
     RetireNames,
     DeployProgram,
     RemoveProgram,
+    WithdrawRevoke,
 }
 
 impl TransactionKind {
@@ -34,6 +35,7 @@ impl TransactionKind {
             Self::AddKeys => "add_keys",
             Self::Extend => "extend",
             Self::Revoke => "revoke",
+            Self::WithdrawRevoke => "withdraw_revoke",
             Self::Resume => "resume",
             Self::Close => "close",
             Self::CloseSlots => "close_slots",

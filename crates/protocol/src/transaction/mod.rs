@@ -111,6 +111,7 @@ pub enum Body {
         /// In ascending order, between `first` and `last`.
         kept: Vec<DelegationNumber>,
     },
+    WithdrawRevokes(crate::RevokeWithdrawal),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -237,6 +238,7 @@ impl Body {
             Self::Commit(Commit { lease, .. })
             | Self::RevokeUnreachable(UnreachableRevoke { lease, .. })
             | Self::RevokeRange { lease, .. }
+            | Self::WithdrawRevokes(crate::RevokeWithdrawal { lease, .. })
             | Self::Reconfigure { lease, .. } => Some(*lease),
             _ => None,
         }
@@ -261,6 +263,7 @@ impl Body {
             | Self::RevokeLease(_)
             | Self::RevokeUnreachable(_)
             | Self::RevokeRange { .. } => TransactionKind::Revoke,
+            Self::WithdrawRevokes(_) => TransactionKind::WithdrawRevoke,
             Self::ReportUnreachable(_) => TransactionKind::ReportUnreachable,
             Self::DeployProgram(_) => TransactionKind::DeployProgram,
             Self::RemoveProgram(_) => TransactionKind::RemoveProgram,
@@ -295,6 +298,7 @@ impl Body {
             Self::Reconfigure { changes, .. } => return (changes.len(), 0),
             Self::Extend(extensions) => extensions.len(),
             Self::RevokeRange { kept, .. } => kept.len() + 2,
+            Self::WithdrawRevokes(withdrawal) => withdrawal.selection.count_named(),
             Self::Revoke(delegations)
             | Self::ReportUnreachable(UnreachableReport::Delegations(delegations))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })
