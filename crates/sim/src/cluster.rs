@@ -97,6 +97,27 @@ impl Cluster {
         }
     }
 
+    /// Three executors without limits, the default budget, and no failing programs.
+    pub fn create_plain(_: &mut SmallRng) -> Self {
+        let create_settings = |host| ExecutorSettings {
+            host,
+            region: None,
+            delegation_percent: 0,
+            capacity: 100,
+            capacity_bytes: u64::MAX,
+            training_bytes: None,
+        };
+        Self {
+            ledger_nodes: VOTERS,
+            executors: EXECUTORS.start..EXECUTORS.start + 3,
+            budget: Budget::default(),
+            has_tight_quotas: false,
+            refusal_probability: 0.0,
+            program_probability: 0.0,
+            executor_settings: (0..3).map(create_settings).collect(),
+        }
+    }
+
     pub fn contains(&self, process: ProcessIndex) -> bool {
         [&self.ledger_nodes, &self.executors, &CLIENTS].iter().any(|it| it.contains(&process))
     }

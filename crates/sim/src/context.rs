@@ -16,6 +16,7 @@ use crate::bandwidth::LinkId;
 use crate::checker::Checker;
 use crate::cluster::{Cluster, EXECUTORS, LEDGER_NODES, ProcessIndex};
 use crate::faults::Corruptions;
+use crate::flows::Flow;
 use crate::genesis::create_genesis_state;
 use crate::ledger_node::NodeTask;
 use crate::network::{ConnectionId, Network, Side};
@@ -48,6 +49,15 @@ pub enum Input {
         link: LinkId,
         byte_count: usize,
     },
+    /// Is for the network too.
+    Retransmission {
+        link: LinkId,
+        flow: Flow,
+    },
+    /// A part of a large datagram has arrived.
+    Receiving {
+        from: ProcessIndex,
+    },
     /// Asynchronous work of the ledger process with this incarnation has completed.
     Task(u64, NodeTask),
 }
@@ -77,6 +87,8 @@ pub struct Context {
     pub sent_checkpoints: BTreeMap<DelegationNumber, Checkpoint>,
     /// An executor whose link has just become slow, and on which a client is to start a burst.
     pub bulk_target: Option<ProcessIndex>,
+    /// While it is set, each transaction rewrites a record with this many random bytes.
+    pub padding_bytes: Option<usize>,
     /// The lease in each executor's lease file.
     pub recorded_leases: BTreeMap<ProcessIndex, LeaseId>,
     is_tracing: bool,
@@ -90,9 +102,9 @@ pub struct Context {
 pub const NORMAL_DISK_LATENCY: Range<u64> = 200..8_000;
 
 impl Context {
-    pub fn new(seed: u64, is_tracing: bool) -> Self {
+    pub fn new(seed: u64, is_tracing: bool, draw_cluster: fn(&mut SmallRng) -> Cluster) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let cluster = Cluster::draw(&mut rng);
+        let cluster = draw_cluster(&mut rng);
         Self {
             now: Time::ZERO,
             network: Network::new(&mut rng),
@@ -109,6 +121,7 @@ impl Context {
             matches: Vec::new(),
             sent_checkpoints: BTreeMap::new(),
             bulk_target: None,
+            padding_bytes: None,
             recorded_leases: BTreeMap::new(),
             is_tracing,
             queue: BinaryHeap::new(),

@@ -201,6 +201,8 @@ impl ExecutorNode {
             let max_us = if context.rng.random_ratio(1, 8) { 3_000_000 } else { 100_000 };
             self.compilations.push((now + context.draw_duration(0..max_us), job));
         }
+        context.network.packet_filter.has_segment_limit[self.process] =
+            self.engine.needs_small_packets(now);
         while let Some(action) = self.engine.poll_ledger_action() {
             context.write_trace(self.process, format_args!("{action:?}"));
             match action {
@@ -271,8 +273,10 @@ impl ExecutorNode {
                 delegation.and_then(|it| it.end).is_some_and(|end| end.is_reverted)
             })
             .collect();
-        // The executor cannot pace these bytes, so on a slow link they would block its renewals.
-        commit.checkpoints.first().filter(|_| !context.has_slow_uplink(self.process))?;
+        // The executor cannot pace these bytes, so on a faulty link they would block its renewals.
+        let is_faulty = context.has_slow_uplink(self.process)
+            || context.network.packet_filter.affects_sender(self.process);
+        commit.checkpoints.first().filter(|_| !is_faulty)?;
         context.increment_counter("executor.stale_commit");
         let transaction = transaction.sign(&get_key(self.process)).encoding;
         Some(LedgerRequest::Commit { id: RequestId::MAX, transaction, is_renewal: false })

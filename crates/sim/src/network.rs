@@ -17,6 +17,8 @@ use rand::seq::IteratorRandom;
 use crate::bandwidth::Bandwidth;
 use crate::cluster::{EXECUTORS, PROCESS_COUNT, ProcessIndex};
 use crate::context::{Context, Input};
+use crate::flows::{Flow, FlowMessage};
+use crate::packet_filter::PacketFilter;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -75,6 +77,7 @@ pub struct Network {
     /// The number of faults that drop the credits for each executor.
     pub credit_fault_counts: [u32; PROCESS_COUNT],
     pub bandwidth: Bandwidth,
+    pub packet_filter: PacketFilter,
     connections: BTreeMap<ConnectionId, Connection>,
     connection_count: u64,
 }
@@ -90,6 +93,7 @@ impl Network {
             congestion_fault_counts: [0; PROCESS_COUNT],
             credit_fault_counts: [0; PROCESS_COUNT],
             bandwidth: Bandwidth::default(),
+            packet_filter: PacketFilter::new(),
             connections: BTreeMap::new(),
             connection_count: 0,
         }
@@ -149,6 +153,19 @@ impl Context {
     }
 
     pub fn send_datagram(&mut self, from: ProcessIndex, to: ProcessIndex, message: Message) {
+        if !self.network.is_blocked(from, to) {
+            let flow = Flow::Peer { from, to, is_bulk: message.is_bulk() };
+            self.send_message(flow, [from, to], FlowMessage::Peer(message));
+        }
+    }
+
+    /// Delivers a datagram that has left its sender, after the network's latency.
+    pub(crate) fn transmit_datagram(
+        &mut self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        message: Message,
+    ) {
         if self.network.is_blocked(from, to) {
             return;
         }
@@ -203,7 +220,8 @@ impl Context {
         let Some(connection) = self.network.connections.get(&id) else { return };
         let sides = [sender, sender.get_opposite()];
         let processes = sides.map(|side| connection.endpoints[side as usize].process);
-        self.queue_payload((id, sender), processes, payload);
+        let flow = Flow::Stream { connection: id, side: sender, sender: processes[0] };
+        self.send_message(flow, processes, FlowMessage::Stream(payload));
     }
 
     /// Delivers a payload that has left its sender, after the network's latency.

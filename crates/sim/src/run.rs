@@ -5,7 +5,7 @@ use std::time::Duration;
 use leasehold_protocol::{Height, StateHash, Time};
 
 use crate::checker::LedgerSample;
-use crate::cluster::{CLIENTS, PROCESS_COUNT, VOTERS};
+use crate::cluster::{CLIENTS, Cluster, PROCESS_COUNT, VOTERS};
 use crate::context::{Context, Counters, Phase};
 use crate::faults::{FAULTS, Faults};
 use crate::liveness::{
@@ -49,8 +49,8 @@ fn parse_fault_pattern(pattern: &str) -> Result<String, String> {
     }
 }
 
-struct Run {
-    world: World,
+pub(crate) struct Run {
+    pub world: World,
     faults: Faults,
     sample_time: Time,
     was_available: bool,
@@ -60,17 +60,7 @@ struct Run {
 
 /// Panics if a promise is broken.
 pub fn run_simulation(seed: u64, options: &RunOptions) -> RunSummary {
-    let context = Context::new(seed, options.trace);
-    context.write_trace(PROCESS_COUNT, format_args!("{:?}", context.cluster));
-    let mut world = World::start(context);
-    let mut run = Run {
-        faults: Faults::new(&mut world, &options.faults),
-        world,
-        sample_time: Time::ZERO,
-        was_available: false,
-        sampled_height: Height(0),
-        stall: Duration::ZERO,
-    };
+    let mut run = Run::start(Context::new(seed, options.trace, Cluster::draw), &options.faults);
     while run.world.context.checker.get_height() < FAULT_PHASE_BLOCKS {
         // Faults that never let the ledger recover would make the run endless.
         if run.sample_time - Time::ZERO < Duration::from_secs(60 + run.sampled_height.0 * 2) {
@@ -84,6 +74,27 @@ pub fn run_simulation(seed: u64, options: &RunOptions) -> RunSummary {
 }
 
 impl Run {
+    pub fn start(context: Context, fault_patterns: &[String]) -> Self {
+        context.write_trace(PROCESS_COUNT, format_args!("{:?}", context.cluster));
+        let mut world = World::start(context);
+        Self {
+            faults: Faults::new(&mut world, fault_patterns),
+            world,
+            sample_time: Time::ZERO,
+            was_available: false,
+            sampled_height: Height(0),
+            stall: Duration::ZERO,
+        }
+    }
+
+    /// Takes steps without starting a fault.
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.world.context.now + duration;
+        while self.world.context.now < end_time {
+            self.take_step();
+        }
+    }
+
     fn take_step(&mut self) {
         let duration = self.world.context.draw_duration(0..MAX_STEP.as_micros() as u64);
         self.world.run_for(duration);
@@ -199,7 +210,7 @@ impl Run {
         }
     }
 
-    fn finish(mut self) -> RunSummary {
+    pub fn finish(mut self) -> RunSummary {
         self.world.context.phase = Phase::Recovery;
         self.world.context.recovery_height = self.world.context.checker.get_height();
         self.faults.end_faults(&mut self.world, Time::MAX);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::Time;
+use leasehold_protocol::{NodeIndex, Time};
 use rand::Rng;
 
 use crate::client_node::ClientNode;
@@ -167,6 +167,7 @@ impl World {
                 (Input::SegmentSent { link, byte_count }, _) => {
                     self.context.finish_segment(link, byte_count);
                 }
+                (Input::Retransmission { link, flow }, _) => self.context.offer_segment(link, flow),
                 (input, Some(deferred_inputs)) => deferred_inputs.push(input),
                 (input, None) => self.handle_input(index, input),
             }
@@ -189,6 +190,9 @@ impl World {
             }
             (Input::Datagram { from, message }, Program::Ledger(node)) => {
                 node.handle_datagram(now, from, *message);
+            }
+            (Input::Receiving { from }, Program::Ledger(node)) => {
+                node.consensus.handle_receiving(now, from as NodeIndex);
             }
             (Input::Stream(connection, side), _) => {
                 while let Some(payload) = self.context.receive_payload(connection, side) {

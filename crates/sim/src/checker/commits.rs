@@ -8,6 +8,9 @@ use leasehold_protocol::{
 use super::{Checker, find_delegation};
 use crate::context::Counters;
 
+/// It needs several packets, and several parts on a slow link.
+const LARGE_CHECKPOINT_BYTES: usize = 10_000;
+
 impl Checker {
     /// Returns the transactions of `block` that succeeded. A commit has only its accepted checkpoints.
     pub(super) fn decode_transactions(
@@ -56,6 +59,8 @@ impl Checker {
                         "P6: the ledger accepts a checkpoint of delegation {number} from an earlier term"
                     );
                     self.refusals.record_acceptance(number);
+                    *counters.entry("ledger.large_checkpoint").or_default() +=
+                        u64::from(checkpoint.delta.len() >= LARGE_CHECKPOINT_BYTES);
                 }
             }
         }

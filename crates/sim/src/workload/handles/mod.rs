@@ -261,6 +261,9 @@ impl Workload {
                 ..200 if context.phase == Phase::Completion => {
                     self.submit_transfer(context, id, true)
                 }
+                100..600 if context.padding_bytes.is_some() && is_writer => {
+                    self.submit_transfer(context, id, false)
+                }
                 ..100 if context.phase == Phase::Recovery && is_writer => {
                     self.submit_transfer(context, id, false)
                 }
@@ -363,8 +366,14 @@ impl Workload {
         }
         let base = draw_unit_change(context, name, Transaction::new());
         let mut base = draw_release(context, accounts, base);
-        if (*has_padding || context.has_slow_executor()) && context.rng.random_ratio(1, 8) {
-            let mut padding = vec![0; context.rng.random_range(0..MAX_PADDING_BYTES)];
+        let has_link_fault =
+            context.has_slow_executor() || !context.network.packet_filter.paths.is_empty();
+        let padding_bytes = context.padding_bytes.or_else(|| {
+            ((*has_padding || has_link_fault) && context.rng.random_ratio(1, 8))
+                .then(|| context.rng.random_range(0..MAX_PADDING_BYTES))
+        });
+        if let Some(byte_count) = padding_bytes {
+            let mut padding = vec![0; byte_count];
             context.rng.fill(&mut padding[..]);
             base = base.put(get_padding_key(name), padding);
         } else if accounts[0].is_multiple_of(2) {
