@@ -2,13 +2,16 @@
 // Trigger: a watch is opened with a reader token before its expiry. With --control, an observer's token is used.
 import {
   Transaction,
+  createVerdict,
   isControl,
   runCase,
   sleep,
   waitUntil,
-} from "../support/principal-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("no watch delivered a private value after its token had expired", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const match = await owner.delegate("first", { keys: ["hand/ann"], privatePrefixes: ["hand/"] });
   const token = isControl
@@ -20,7 +23,7 @@ await runCase("no watch delivered a private value after its token had expired", 
   );
   (async () => {
     for await (const { records } of cluster
-      .connectWithoutKey({ token })
+      .createClient({ key: undefined, token })
       .watch({ prefix: "hand/" })) {
       values.SDK.push(...records.keys.map((key) => records.getText(key) ?? ""));
     }
@@ -40,10 +43,13 @@ await runCase("no watch delivered a private value after its token had expired", 
     await later.apply(new Transaction().put("hand/bob", "secret of a later match"))
   ).committed;
   await sleep(2000);
-  return Object.entries(values).flatMap(([name, received]) => {
-    const secrets = received.filter((value) => value.startsWith("secret"));
-    return secrets.length
-      ? [`8 s after the expiry, the ${name} watch delivered ${JSON.stringify(secrets)}`]
-      : [];
-  });
+  return createVerdict(
+    Object.entries(values).flatMap(([name, received]) => {
+      const secrets = received.filter((value) => value.startsWith("secret"));
+      return secrets.length
+        ? [`8 s after the expiry, the ${name} watch delivered ${JSON.stringify(secrets)}`]
+        : [];
+    }),
+    "no watch delivered a private value after its token had expired",
+  );
 });

@@ -1,12 +1,11 @@
 // The disk of `deployment/` is full. `principal grant` must either have no effect, or say that it took effect.
 // So must `key rotate`. A withdrawal during an outage must say that it is not recorded.
 // --control leaves space on the disk.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   createDeployment,
-  isControl,
   printCommand,
-  runCase,
   runCommand,
   tryCommand,
 } from "../support/deployment.mjs";
@@ -26,7 +25,7 @@ await runCase(async () => {
     result.status === 0 || result.output.includes("took effect");
   if (isGranted !== hasReportedEffect({ status, output })) {
     const message = `the command exits with ${status}, and the key is ${isGranted ? "an" : "no"} administrator's`;
-    return { isPassed: false, message };
+    return { hasPassed: false, message };
   }
 
   const principals = await runCommand("leasehold principal list");
@@ -35,13 +34,13 @@ await runCase(async () => {
     (principals !== (await runCommand("leasehold principal list"))) !==
     hasReportedEffect(rotation)
   )
-    return { isPassed: false, message: `key rotate prints: ${rotation.output}` };
+    return { hasPassed: false, message: `key rotate prints: ${rotation.output}` };
 
   await tryCommand(`deployment/manage kill ${ALL_NODES}`);
   const withdrawal = await printCommand(`leasehold principal withdraw contractor --key ${key}`);
   const isRecorded = (await tryCommand("grep withdraw deployment/principal-log.toml")).status === 0;
   return {
-    isPassed: isRecorded !== withdrawal.output.includes("would not repeat"),
+    hasPassed: isRecorded !== withdrawal.output.includes("would not repeat"),
     message: `the withdrawal is ${isRecorded ? "recorded" : "not recorded"}, and prints: ${withdrawal.output}`,
   };
 });

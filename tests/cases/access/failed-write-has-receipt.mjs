@@ -4,10 +4,12 @@
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { Signer, computeDigest } from "../support/signing.mjs";
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { encode, encodeBytes, encodeList } from "../support/wire.mjs";
 
-await runCase("the transaction has a receipt exactly if it took effect", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   await owner.write(new Transaction().add("wallet/ann", 100));
   const match = await owner.delegate("match", {
@@ -40,7 +42,10 @@ await runCase("the transaction has a receipt exactly if it took effect", async (
   );
   const balance = (await owner.read(["wallet/bob"])).getInteger("wallet/bob");
   console.log(`receipt: ${JSON.stringify(receipt)}`);
-  return (receipt !== null) === balance > 0n
-    ? []
-    : [`the transfer to wallet/bob has a receipt, and wallet/bob has ${balance}`];
+  return createVerdict(
+    (receipt !== null) === balance > 0n
+      ? []
+      : [`the transfer to wallet/bob has a receipt, and wallet/bob has ${balance}`],
+    "the transaction has a receipt exactly if it took effect",
+  );
 });

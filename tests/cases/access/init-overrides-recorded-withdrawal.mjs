@@ -3,14 +3,12 @@
 // That entry overrides the earlier recorded withdrawal, so a restore revives the stolen key.
 // --control leaves hosts.toml unchanged.
 import fs from "node:fs";
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
-  log,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
   tryCommand,
 } from "../support/deployment.mjs";
@@ -34,7 +32,7 @@ await runCase(async () => {
   log(await restoreBackup("monday.backup"));
   const { status } = await printCommand(`leasehold put wallet/ann taken ${GAME}`);
   return {
-    isPassed: status !== 0,
+    hasPassed: status !== 0,
     message: `the withdrawn key ${status === 0 ? "writes" : "cannot write"} on the restored chain`,
   };
 });

@@ -1,10 +1,10 @@
 // `init` runs again after it was killed in step 3 of the authority's rotation.
 // strace delivers SIGKILL at each `unlinkat` of that step in turn. With --control, nothing is killed.
 import fs from "node:fs";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 import { createDeployment, runInit } from "../support/init.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const failures = [];
   for (const callNumber of [1, 2, 3]) {
     createDeployment();

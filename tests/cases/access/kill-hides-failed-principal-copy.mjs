@@ -1,12 +1,11 @@
 // A key is withdrawn through a copied profile after the backup. `manage kill` runs while the disk of `deployment/` is
 // full, and the operator frees space when `restore` fails. Either `manage kill` reports that it could not copy the
 // last principals, or the key stays withdrawn. --control leaves space on the disk.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   createDeployment,
-  isControl,
   printCommand,
-  runCase,
   runCommand,
   tryCommand,
 } from "../support/deployment.mjs";
@@ -27,7 +26,7 @@ await runCase(async () => {
   await runCommand(`deployment/manage install ${ALL_NODES} && deployment/manage wait ${ALL_NODES}`);
   const isRevived = (await runCommand("leasehold principal list")).includes(key);
   return {
-    isPassed: !isRevived || kill.status !== 0 || kill.stderr !== "",
+    hasPassed: !isRevived || kill.status !== 0 || kill.stderr !== "",
     message: `manage kill exits with ${kill.status}, and the key is ${isRevived ? "valid again" : "withdrawn"}`,
   };
 });

@@ -3,15 +3,8 @@
 // --control runs `extend`, which also reads after its receipt.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import {
-  GAME,
-  createDeployment,
-  isControl,
-  readJson,
-  runCase,
-  runCommand,
-  sleep,
-} from "../support/deployment.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { GAME, createDeployment, readJson, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -42,7 +35,7 @@ await runCase(async () => {
       isControl || (await readJson("leasehold quota")).principals.game.limit_bytes === limitBytes;
     if (hasEffect && (code || attempt === 5))
       return {
-        isPassed: !code || code === "outcome_unknown",
+        hasPassed: !code || code === "outcome_unknown",
         message: `the error code is ${code}`,
       };
   }

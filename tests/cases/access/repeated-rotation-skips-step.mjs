@@ -1,10 +1,10 @@
 // Each step of `init --rotate-authority` fails at its last write, and is repeated. The repetition must finish that step,
 // because nodes that are two steps apart refuse each other. With --control, no write fails.
 import path from "node:path";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 import { createDeployment, runInit } from "../support/init.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   createDeployment();
   // The command generates the deployment before and after the step.
   const injection = "inject=/^rename:error=ENOSPC:when=2";

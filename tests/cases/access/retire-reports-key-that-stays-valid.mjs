@@ -3,12 +3,11 @@
 // market.us, which reports the old key of market.eu as withdrawn. That key still writes.
 // --restore: the old key was first withdrawn through a copied profile. `retire` with the deployment's own profile
 // records nothing, so a restore revives the key. --control names the files market-eu.key and market-us.key.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   createDeployment,
-  isControl,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -40,7 +39,7 @@ await runCase(async () => {
   );
   const isReported = stdout.includes(`withdrew key ${oldKey}`);
   return {
-    isPassed: !isReported || status !== 0,
+    hasPassed: !isReported || status !== 0,
     message: `the old key was ${isReported ? "" : "not "}reported as withdrawn, and ${status === 0 ? "writes" : "cannot write"}`,
   };
 });

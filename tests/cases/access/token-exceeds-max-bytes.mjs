@@ -1,8 +1,10 @@
 // A token's holder gets `too_large` beyond `max_bytes`.
 // Trigger: the transaction also deletes a record that the token may delete, but not put. --control omits that.
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("a put beyond max_bytes is refused", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const match = await owner.delegate("match", { keys: ["loot", "chat/ann"] });
   await match.apply(new Transaction().put("loot", new Uint8Array(60_000)));
@@ -11,7 +13,7 @@ await runCase("a put beyond max_bytes is refused", async (cluster) => {
     { allow: "delete", keys: ["loot"] },
   ];
   const player = await cluster
-    .connectWithoutKey()
+    .createClient({ key: undefined })
     .join(match.issueToken(1, { rules, maxBytes: 100 }));
   const transaction = isControl ? new Transaction() : new Transaction().delete("loot");
   const error = await player.apply(transaction.put("chat/ann", new Uint8Array(60_000))).then(
@@ -19,7 +21,10 @@ await runCase("a put beyond max_bytes is refused", async (cluster) => {
     (refusal) => refusal,
   );
   const length = (await match.read()).getValue("chat/ann")?.length ?? 0;
-  return error?.code === "too_large"
-    ? []
-    : [`a token with max_bytes 100 grew its record to ${length} bytes`];
+  return createVerdict(
+    error?.code === "too_large"
+      ? []
+      : [`a token with max_bytes 100 grew its record to ${length} bytes`],
+    "a put beyond max_bytes is refused",
+  );
 });

@@ -1,8 +1,13 @@
 // Only a token that hides a public record of its delegation is refused.
 // A player leaves, and the owner then issues a token. With --control the owner reads a snapshot in between.
-import { isControl, runCase } from "../support/dev-cluster.mjs";
+import { createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the token is issued", [], async ({ client }) => {
+const PASS_MESSAGE = "the token is issued";
+
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const game = await client.delegate("poker", {
     keys: ["table", "seat/ann", "hand/ann", "hand/bob"],
     privatePrefixes: ["hand/"],
@@ -14,8 +19,8 @@ await runCase("the token is issued", [], async ({ client }) => {
       readable: ["table", "hand/bob"],
       rules: [{ allow: "put", keys: ["hand/bob"] }],
     });
-    return [];
+    return createVerdict([], PASS_MESSAGE);
   } catch (error) {
-    return [error.message];
+    return createVerdict([error.message], PASS_MESSAGE);
   }
 });

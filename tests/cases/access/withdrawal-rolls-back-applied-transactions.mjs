@@ -2,18 +2,8 @@
 // All delegations get one deadline of 15 blocks, so those whose final checkpoints do not fit into them revert.
 // --control hands the same delegations back with `manage stop`.
 import { randomBytes } from "node:crypto";
-import {
-  GAME,
-  Transaction,
-  connect,
-  createDeployment,
-  isControl,
-  log,
-  readJson,
-  runCase,
-  runCommand,
-  waitUntil,
-} from "../support/deployment.mjs";
+import { Transaction, connect, isControl, log, runCase, waitUntil } from "../support/case.mjs";
+import { GAME, createDeployment, readJson, runCommand } from "../support/deployment.mjs";
 
 const MATCH_COUNT = 250,
   RECORD_COUNT = 5,
@@ -48,13 +38,13 @@ await runCase(async () => {
     (await readJson(`leasehold delegations ${GAME}`)).delegations.map(({ state }) => state);
   await waitUntil(
     "all delegations have ended",
-    async () => !(await listStates()).includes("active"),
     90_000,
+    async () => !(await listStates()).includes("active"),
   );
   log("all delegations have ended");
   const revertCount = (await listStates()).filter((state) => state === "reverted").length;
   return {
-    isPassed: revertCount === 0,
+    hasPassed: revertCount === 0,
     message: `${revertCount} of ${MATCH_COUNT} delegations were reverted`,
   };
 });

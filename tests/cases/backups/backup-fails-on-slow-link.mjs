@@ -1,22 +1,14 @@
 // `backup` reads 360 kB over a link of 64 kbit/s. It then reads 30 MB over a link that carries nothing for 20 s,
 // as when TCP backs off after a burst of lost packets. Both must succeed. --control has no slow link.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  createLink,
-  editToml,
-  runMain,
-  sleep,
-  startProxy,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
+import { createLink, startProxy } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const writeRecords = (count) =>
     Promise.all(
       Array.from({ length: count }, (_, index) =>

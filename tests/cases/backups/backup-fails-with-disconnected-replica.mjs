@@ -1,14 +1,7 @@
 // `backup` always chooses a replica that answers, and fails if that replica is cut off from the five healthy voters.
 // --control does not cut it off.
-import {
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-  sleep,
-  startHost,
-} from "../support/deployment.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { createDeployment, printCommand, runCommand, startHost } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await startHost("replica-1");
@@ -20,5 +13,5 @@ await runCase(async () => {
   await sleep(5000);
   await printCommand("leasehold status | head -n 10");
   const { status } = await printCommand("leasehold backup monday.backup");
-  return { isPassed: status === 0, message: `\`backup\` exited with ${status}` };
+  return { hasPassed: status === 0, message: `\`backup\` exited with ${status}` };
 });

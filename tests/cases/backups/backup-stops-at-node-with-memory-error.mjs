@@ -3,18 +3,15 @@
 // --control leaves the memory unchanged.
 import { randomBytes } from "node:crypto";
 import {
+  CHECKOUT,
   Transaction,
-  checkout,
   connect,
-  createDeployment,
   isControl,
-  printCommand,
   runCase,
-  runCommand,
   sleep,
-  startHost,
   waitUntil,
-} from "../support/deployment.mjs";
+} from "../support/case.mjs";
+import { createDeployment, printCommand, runCommand, startHost } from "../support/deployment.mjs";
 
 const BALANCE = 999_999n;
 
@@ -32,24 +29,29 @@ await runCase(async () => {
   });
   const client = await connect("deployment/profiles/game/profile.toml");
   const pid = await runCommand("pgrep -f '^/usr/local/bin/leasehold ledger .*/replica-1/'");
-  const script = `${checkout}/tests/cases/loads/change-memory.py`;
+  const script = `${CHECKOUT}/tests/cases/loads/change-memory.py`;
   // The script can miss the record, so each attempt uses a new one.
-  await waitUntil("the memory has changed", async () => {
-    const marker = randomBytes(12);
-    const key = `wallet/${randomBytes(4).toString("hex")}`;
-    await client.write(new Transaction().put(key, Buffer.concat([Buffer.alloc(8), marker])));
-    await client.write(new Transaction().add(key, BALANCE));
-    await sleep(1000);
-    if (isControl) return true;
-    await runCommand(`python3 ${script} ${pid} ${marker.toString("hex")}`);
-    return (await readReplicaBalance(key)) !== BALANCE;
-  });
+  await waitUntil(
+    "the memory has changed",
+    30_000,
+    async () => {
+      const marker = randomBytes(12);
+      const key = `wallet/${randomBytes(4).toString("hex")}`;
+      await client.write(new Transaction().put(key, Buffer.concat([Buffer.alloc(8), marker])));
+      await client.write(new Transaction().add(key, BALANCE));
+      await sleep(1000);
+      if (isControl) return true;
+      await runCommand(`python3 ${script} ${pid} ${marker.toString("hex")}`);
+      return (await readReplicaBalance(key)) !== BALANCE;
+    },
+    { intervalMs: 200 },
+  );
   await runCommand("leasehold backup voter.backup --from ledger-1");
   let failureCount = 0;
   for (let attempt = 0; attempt < 3; attempt++)
     if ((await printCommand(`leasehold backup ${attempt}.backup`)).status !== 0) failureCount++;
   return {
-    isPassed: failureCount === 0,
+    hasPassed: failureCount === 0,
     message: `${failureCount} of 3 backups fail, and one with --from ledger-1 succeeds`,
   };
 });

@@ -2,16 +2,14 @@
 // precedes the first one uses the same generation, although every host has the newer genesis file. So numbers repeat,
 // and a reader with a cursor of the lost chain skips an outcome without an error.
 // --control renews the copy after the first restore, as the guide asks.
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
-  isControl,
-  log,
   printCommand,
   readJson,
   restoreBackup,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -36,14 +34,14 @@ await runCase(async () => {
     `leasehold restore monday.backup && deployment/manage install ${ALL_NODES}`,
   );
   if (restore.status !== 0 && /generation/.test(restore.stderr))
-    return { isPassed: true, message: "the stale copy was refused" };
+    return { hasPassed: true, message: "the stale copy was refused" };
   await runCommand(`deployment/manage wait ${ALL_NODES}`, 60_000);
   const newNumber = await playMatch("match/skipped");
   await playMatch("match/later");
   const page = await readJson(`leasehold outcomes --after ${cursor}`);
   log(JSON.stringify(page));
   return {
-    isPassed: newNumber !== lostNumber && page.error?.code === "chain_mismatch",
+    hasPassed: newNumber !== lostNumber && page.error?.code === "chain_mismatch",
     message: `delegation numbers are ${lostNumber} and ${newNumber}; the lost cursor ${cursor} got ${page.error?.code ?? page.outcomes.map((entry) => entry.name)}`,
   };
 });

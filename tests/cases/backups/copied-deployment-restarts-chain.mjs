@@ -2,17 +2,13 @@
 // before the first `manage wait` lacks started/CHAIN_ID, and neither `init` nor `manage install` notices that.
 // Three voters that are installed from it count as intact, so the chain silently continues without a committed write.
 // --all replaces all five voters, which begins the chain again under its ID. --control copies after `manage wait`.
+import { BINARY, isControl, log, runCase, sleep } from "../support/case.mjs";
 import {
   GAME,
-  binary,
   createDeployment,
   destroyHost,
-  isControl,
-  log,
   printCommand,
-  runCase,
   runCommand,
-  sleep,
   startHost,
 } from "../support/deployment.mjs";
 import fs from "node:fs";
@@ -25,7 +21,7 @@ await runCase(async () => {
     `version = 1\nvoters = ${JSON.stringify(voters)}\n[[application]]\nname = "game"\nprefixes = ["match/", "wallet/"]\n` +
       '[[executor]]\nname = "executor-a"\nhost = "game-a.example.net"\ncores = 1\n',
   );
-  await runCommand(`${binary} init && cp -a deployment saved`);
+  await runCommand(`${BINARY} init && cp -a deployment saved`);
   await createDeployment({ executors: { a: "cores = 1" } });
   if (isControl) await runCommand("rm -r saved && cp -a deployment saved");
   await runCommand(`leasehold put wallet/ann first ${GAME}`);
@@ -43,11 +39,11 @@ await runCase(async () => {
   );
   const { stdout } = await printCommand("leasehold get wallet/ann --timeout 20s --json");
   const { error, records, height } = JSON.parse(stdout);
-  if (error) return { isPassed: true, message: `the ledger stays down: ${error.message}` };
+  if (error) return { hasPassed: true, message: `the ledger stays down: ${error.message}` };
   const value =
     records[0].value === null ? "absent" : Buffer.from(records[0].value, "base64").toString();
   return {
-    isPassed: value === "second",
+    hasPassed: value === "second",
     message: `wallet/ann was committed as second, and the same chain has it as ${value} at height ${height}`,
   };
 });

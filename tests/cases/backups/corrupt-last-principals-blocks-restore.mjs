@@ -1,13 +1,7 @@
 // One voter's last-principals.toml has a zeroed first sector, as on a corrupt disk. `manage kill` copies it, and
 // `leasehold restore` must still succeed, because the other four copies are intact. --control corrupts nothing.
-import {
-  ALL_NODES,
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { ALL_NODES, createDeployment, printCommand, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment({ executors: { a: "cores = 1" } });
@@ -16,5 +10,5 @@ await runCase(async () => {
   if (!isControl) await runCommand(`dd if=/dev/zero of=${file} bs=512 count=1 conv=notrunc`);
   await runCommand(`deployment/manage kill ${ALL_NODES}`);
   const { status } = await printCommand("leasehold restore monday.backup");
-  return { isPassed: status === 0, message: `\`leasehold restore\` exited with ${status}` };
+  return { hasPassed: status === 0, message: `\`leasehold restore\` exited with ${status}` };
 });

@@ -2,16 +2,8 @@
 // No other user of the administrator's machine may read the resulting backup (PRV-1).
 // --control uses `leasehold backup` instead.
 import fs from "node:fs";
-import {
-  Transaction,
-  checkout,
-  connect,
-  createDeployment,
-  isControl,
-  runCase,
-  runCommand,
-  tryCommand,
-} from "../support/deployment.mjs";
+import { CHECKOUT, Transaction, connect, isControl, runCase } from "../support/case.mjs";
+import { createDeployment, runCommand, tryCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   process.umask(0o022);
@@ -24,7 +16,7 @@ await runCase(async () => {
   });
   const applied = await match.apply(new Transaction().put("match/1/secret/hand", "four aces"));
   await applied.committed;
-  const guide = fs.readFileSync(`${checkout}/docs/operations.md`, "utf8");
+  const guide = fs.readFileSync(`${CHECKOUT}/docs/operations.md`, "utf8");
   const [, commands] = /## Corrupt files.*?```sh\n(.*?)```/s.exec(guide);
   await runCommand(isControl ? "leasehold backup last.backup" : `set -e\n${commands}`);
   await runCommand("grep -q 'four aces' last.backup");
@@ -33,7 +25,7 @@ await runCase(async () => {
   );
   const mode = (fs.statSync("last.backup").mode & 0o777).toString(8);
   return {
-    isPassed: status !== 0,
+    hasPassed: status !== 0,
     message: `last.backup has mode ${mode}, and another user ${status === 0 ? "reads" : "cannot read"} the private record`,
   };
 });

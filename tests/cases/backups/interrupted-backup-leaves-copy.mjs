@@ -3,10 +3,11 @@
 // private records. --control sends no signal, and expects only the backup.
 import { spawnSync } from "node:child_process";
 import fs from "node:fs";
-import { BINARY, Cluster, runMain } from "../support/process-cluster.mjs";
+import { BINARY, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
   const leftovers = [];
   for (const signal of ["SIGINT", "SIGHUP", "SIGKILL"]) {

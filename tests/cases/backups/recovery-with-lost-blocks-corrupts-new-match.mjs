@@ -3,18 +3,14 @@
 // The voters must refuse to continue the chain, also without their `started/` markers. After the recovery of
 // "Corrupt files" in docs/operations.md, a read replica that had the lost blocks must serve again.
 // --control leaves the two intact voters running until the others fail, so that no block is lost.
+import { isControl, log, runCase, sleep, waitUntil } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
-  log,
   printCommand,
   readJson,
-  runCase,
   runCommand,
-  sleep,
   startHost,
-  waitUntil,
 } from "../support/deployment.mjs";
 
 await runCase(async () => {
@@ -47,7 +43,7 @@ await runCase(async () => {
     `leasehold put --integer wallet/eve 1 --timeout 8s ${GAME}`,
   );
   if (continuation.status === 0)
-    return { isPassed: false, message: "the chain continued without three voters' logs" };
+    return { hasPassed: false, message: "the chain continued without three voters' logs" };
 
   await runCommand(`set -e
     deployment/manage kill $(ls deployment/nodes)
@@ -60,7 +56,9 @@ await runCase(async () => {
   log(`match/bob is delegation ${number}`);
   await waitUntil(
     "the chain has passed the lost height",
+    30_000,
     async () => (await readJson("leasehold get wallet/ann")).height > lostHeight + 4,
+    { intervalMs: 200 },
   );
 
   const { status } = await printCommand(
@@ -73,7 +71,7 @@ await runCase(async () => {
     (record) => record.integer,
   );
   return {
-    isPassed: number > 1 && bob === bobBalance && (status !== 0 || ann === "8"),
+    hasPassed: number > 1 && bob === bobBalance && (status !== 0 || ann === "8"),
     message: `wallet/ann=8 was ${status === 0 ? "" : "not "}committed; wallet/ann is ${ann}; wallet/bob, which no client wrote, was ${bobBalance} and is ${bob}`,
   };
 });

@@ -1,15 +1,13 @@
 // A paid join is remembered until 10 minutes after its name's end. A restore keeps the entry's
 // remaining time, but the repetition compares the new height with the old `End::height`.
 // --control kills and starts all nodes without a restore.
+import { isControl, runCase, sleep } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
-  isControl,
   restoreBackup,
-  runCase,
   runCommand,
-  sleep,
 } from "../support/deployment.mjs";
 import { createJoinRequest } from "../support/join-request.mjs";
 
@@ -36,7 +34,7 @@ await runCase(async () => {
   else await restoreBackup("monday.backup");
   const { error } = await joinMatch();
   return {
-    isPassed: error?.code === "already_added",
+    hasPassed: error?.code === "already_added",
     message: `the repetition got ${error?.code}: ${error?.message}`,
   };
 });

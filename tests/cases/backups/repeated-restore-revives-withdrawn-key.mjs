@@ -3,15 +3,13 @@
 // By default, deployment/ is replaced by a copy that precedes an earlier restore, and `restore` is repeated as `manage install` advises.
 // --failed-kill withdraws with a copied profile, and runs the guide's commands twice, because ssh fails the first time.
 // --control uses a copy that follows the earlier restore, or an ssh that works.
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
-  isControl,
-  log,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -52,7 +50,7 @@ await runCase(async () => {
   const { status, output } = await printCommand(`leasehold put wallet/ann taken ${GAME}`);
   if (status !== 0 && !/unauthorized/.test(output)) throw new Error(output);
   return {
-    isPassed: status !== 0,
+    hasPassed: status !== 0,
     message: `the withdrawn key ${status === 0 ? "writes" : "cannot write"} on the restored chain`,
   };
 });

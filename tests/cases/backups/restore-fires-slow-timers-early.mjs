@@ -1,24 +1,21 @@
 // On a successor, "a period above 400 ms keeps its phase". A restore moves the height by 10^9 blocks
 // but not `next_tick_ms`, so a tick that is hours away runs as soon as the match is resumed.
 // --control kills and starts all nodes without a restore.
+import { CHECKOUT, isControl, runCase, sleep } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
-  checkout,
   createDeployment,
-  isControl,
   readJson,
   restoreBackup,
-  runCase,
   runCommand,
-  sleep,
 } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
   // Each tick of this program subtracts 1 from the record.
   const hash = await runCommand(
-    `leasehold program deploy ${checkout}/crates/program/examples/race.wasm ${GAME}`,
+    `leasehold program deploy ${CHECKOUT}/crates/program/examples/race.wasm ${GAME}`,
   );
   await runCommand(
     `leasehold put --integer match/1 9 ${GAME} && leasehold delegate match/1 --program ${hash} --tick 24h ${GAME}`,
@@ -37,7 +34,7 @@ await runCase(async () => {
   const tickCount =
     10 - Number((await readJson("leasehold get --integer match/1")).records[0].integer);
   return {
-    isPassed: tickCount === 0,
+    hasPassed: tickCount === 0,
     message: `a timer of 24 h ran ${tickCount} ticks in the first 3 s of the successor`,
   };
 });

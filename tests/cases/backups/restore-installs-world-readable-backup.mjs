@@ -1,14 +1,13 @@
 // `manage install` gives a restored chain's backup mode 644, so every user of a ledger host
 // reads the private records of resumable matches. The data directory has mode 700.
 // --control installs the nodes again without a restore.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
-  isControl,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -31,7 +30,7 @@ await runCase(async () => {
       "grep -rls ace-of-spades /etc/leasehold /var/lib/leasehold",
   );
   return {
-    isPassed: stdout === "",
+    hasPassed: stdout === "",
     message: `the user nobody reads the private value in ${stdout.trim() || "no file"}`,
   };
 });

@@ -1,12 +1,7 @@
 // A backup has private records. After two restores, each ledger host must have only the backup that its chain
 // starts from. --control restores once.
-import {
-  createDeployment,
-  isControl,
-  restoreBackup,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { createDeployment, restoreBackup, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment({ executors: { a: "cores = 1" } });
@@ -19,5 +14,5 @@ await runCase(async () => {
   const actual = await runCommand(
     `ssh root@ledger-1.example.net '${listCommand("/etc/leasehold/ledger-1")}'`,
   );
-  return { isPassed: actual === expected, message: `the host has ${actual} for ${expected}` };
+  return { hasPassed: actual === expected, message: `the host has ${actual} for ${expected}` };
 });

@@ -1,14 +1,7 @@
 // Lease IDs never repeat. An executor restarts after the backup, and the backup is then restored.
 // --control kills and starts all nodes without a restore.
-import {
-  ALL_NODES,
-  connect,
-  createDeployment,
-  isControl,
-  restoreBackup,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { connect, isControl, runCase } from "../support/case.mjs";
+import { ALL_NODES, createDeployment, restoreBackup, runCommand } from "../support/deployment.mjs";
 
 async function listLeases() {
   const client = await connect("deployment/profiles/game/profile.toml");
@@ -31,7 +24,7 @@ await runCase(async () => {
   const formatLeases = (leases) =>
     leases.map(({ id, executor }) => `${id} (${executor})`).join(", ");
   return {
-    isPassed: !after.some((lease) => before.some(({ id }) => id === lease.id)),
+    hasPassed: !after.some((lease) => before.some(({ id }) => id === lease.id)),
     message: `the old processes had the leases ${formatLeases(before)}, and the new ones have ${formatLeases(after)}`,
   };
 });

@@ -1,14 +1,13 @@
 // A restore postpones a resumable delegation's deadline, but not the `End::height` from which reads derive it.
 // So `held_until_height` is about 10^9 blocks in the past.
 // --control kills and starts all nodes without a restore.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
-  isControl,
   readJson,
   restoreBackup,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -30,7 +29,7 @@ await runCase(async () => {
     records: [record],
   } = await readJson("leasehold get match/1");
   return {
-    isPassed: record.held_until_height > height,
+    hasPassed: record.held_until_height > height,
     message: `held_until_height is ${record.held_until_height} at height ${height}`,
   };
 });

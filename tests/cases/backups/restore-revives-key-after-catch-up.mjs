@@ -4,18 +4,13 @@
 // The restore must not revive what the surviving node shows as withdrawn.
 // --control keeps ledger-5 running.
 import { randomBytes } from "node:crypto";
+import { Transaction, connect, isControl, log, runCase, sleep } from "../support/case.mjs";
 import {
-  Transaction,
-  connect,
   createDeployment,
   destroyHost,
-  isControl,
-  log,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
-  sleep,
   startHost,
 } from "../support/deployment.mjs";
 
@@ -52,7 +47,7 @@ await runCase(async () => {
   const { status, output } = await printCommand(WRITE);
   if (status !== 0 && !/unauthorized/.test(output)) throw new Error(output);
   return {
-    isPassed: status !== 0,
+    hasPassed: status !== 0,
     message: `the withdrawn key ${status === 0 ? "writes" : "cannot write"} on the restored chain`,
   };
 });

@@ -1,14 +1,12 @@
 // "repeat [the withdrawal] with the deployment's own profile before the restore, which records it".
 // The repetition gets `not_found` while the ledger runs, which deletes its record, so the restore revives the key.
 // --control makes the first withdrawal with the deployment's own profile.
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   createDeployment,
-  isControl,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
-  log,
 } from "../support/deployment.mjs";
 
 await runCase(async () => {
@@ -30,7 +28,7 @@ await runCase(async () => {
     "leasehold put item/sword taken --profile market/profile.toml",
   );
   return {
-    isPassed: status !== 0,
+    hasPassed: status !== 0,
     message: `the withdrawn key ${status === 0 ? "writes" : "cannot write"} on the restored chain`,
   };
 });

@@ -1,13 +1,11 @@
 // A restore must not revive a key that was withdrawn after the backup with a copy of the administrator's profile.
 // --control withdraws with the deployment's own profile.
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   createDeployment,
-  isControl,
   printCommand,
   restoreBackup,
-  runCase,
   runCommand,
-  log,
 } from "../support/deployment.mjs";
 
 await runCase(async () => {
@@ -26,7 +24,7 @@ await runCase(async () => {
     "leasehold put item/sword taken --profile market/profile.toml",
   );
   return {
-    isPassed: status !== 0,
+    hasPassed: status !== 0,
     message: `the withdrawn key ${status === 0 ? "writes" : "cannot write"} on the restored chain`,
   };
 });

@@ -1,14 +1,13 @@
 // docs/operations.md "Restore": "Turn off or replace any host that `manage kill` cannot reach." With one executor
 // host turned off, the section's `manage install` ends at that host, before any voter.
 // --control leaves that host on.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
   destroyHost,
-  isControl,
   printCommand,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -21,7 +20,7 @@ await runCase(async () => {
   );
   const { status } = await printCommand(`leasehold put wallet/ann 1 --timeout 10s ${GAME}`);
   return {
-    isPassed: status === 0,
+    hasPassed: status === 0,
     message: `the restored chain ${status === 0 ? "runs" : "has not started"}`,
   };
 });

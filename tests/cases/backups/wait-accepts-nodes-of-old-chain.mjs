@@ -3,14 +3,8 @@
 // ssh works and the nodes are installed, all five voters count as having lost their data, and the chain never starts.
 // --control omits the first `manage wait`.
 import fs from "node:fs";
-import {
-  ALL_NODES,
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { ALL_NODES, createDeployment, printCommand, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment({ executors: { a: "cores = 1" } });
@@ -29,7 +23,7 @@ await runCase(async () => {
   await runCommand(`deployment/manage kill ${ALL_NODES} && deployment/manage install ${ALL_NODES}`);
   const { status } = await printCommand("leasehold get wallet/ann --timeout 20s");
   return {
-    isPassed: !hasAcceptedOldChain && status === 0,
+    hasPassed: !hasAcceptedOldChain && status === 0,
     message: `\`manage wait\` ${hasAcceptedOldChain ? "accepted" : "did not accept"} the old chain, and the restored chain ${status === 0 ? "runs" : "does not start"}`,
   };
 });

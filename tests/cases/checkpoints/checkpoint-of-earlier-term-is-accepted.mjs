@@ -5,15 +5,15 @@
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import {
-  Cluster,
   TIMEOUT,
   Transaction,
-  connect,
-  runMain,
+  isControl,
+  runCase,
   sleep,
   waitUntil,
   withTimeout,
-} from "../support/process-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 60;
 
@@ -31,10 +31,10 @@ function waitUntilBusy(pid, durationMs, timeoutMs) {
 }
 
 async function runAttempt(isControl) {
-  const cluster = await Cluster.create(2);
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
   const [primary, standby] = cluster.executors;
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const listKeys = (index) => Array.from({ length: 4 }, (_, record) => `match/${index}/${record}`);
   const matches = await Promise.all(
     Array.from({ length: MATCH_COUNT }, async (_, index) => {
@@ -82,7 +82,7 @@ async function runAttempt(isControl) {
   primary.child.kill("SIGSTOP");
   await sleep(30);
   await cluster.stopNode(standby, "SIGKILL");
-  cluster.spawnNode(standby);
+  cluster.startNode(standby);
   // The next credit follows the block by some milliseconds, and would seal the commit with the old height.
   await blocks.next();
   primary.child.kill("SIGCONT");
@@ -108,7 +108,7 @@ async function runAttempt(isControl) {
   return { hasPassed: counts.committed === MATCH_COUNT, message };
 }
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   let result;
   for (let attempt = 0; attempt < 6 && (result?.hasPassed ?? true); attempt++)
     result = await runAttempt(isControl);

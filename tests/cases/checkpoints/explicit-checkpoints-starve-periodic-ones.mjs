@@ -3,24 +3,16 @@
 // spends all its credit on those, also the periodic share, so a match that requests none never commits.
 // `--control` runs the same load without the requests.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  TIMEOUT,
-  Transaction,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-  withTimeout,
-} from "../support/process-cluster.mjs";
+import { TIMEOUT, Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
 const [MATCH_COUNT, LIMIT_MS] = [200, 40000];
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
-  editToml(cluster.genesis, (genesis) => (genesis.parameters.budget.writes_per_s = 100));
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
+  editToml(cluster.genesisPath, (genesis) => (genesis.parameters.budget.writes_per_s = 100));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const quiet = await client.delegate("quiet", { keys: ["score"] });
   const games = await Promise.all(
     Array.from({ length: MATCH_COUNT }, (_, index) =>

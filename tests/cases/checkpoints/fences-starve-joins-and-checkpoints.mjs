@@ -3,7 +3,8 @@
 // One match has an interval of 1 s and a join per second. The other has an interval of 60 s and one join.
 // With --control, no player opens its slot again.
 import { randomBytes } from "node:crypto";
-import { Transaction, isControl, runCase, sleep } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const DURATION_MS = 35_000;
 const MAX_DELAY_MS = 8000;
@@ -48,10 +49,12 @@ async function playMatch(client, name, checkpointIntervalMs, joinIntervalMs) {
     .map(([kind, { maxMs, codes }]) => `${name}: a ${kind} took ${maxMs} ms ${codes}`.trim());
 }
 
-await runCase("joins and checkpoints kept their pace", ["--executors", "1"], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   const results = await Promise.all([
     playMatch(client, "interval-1s", 1000, 1000),
     playMatch(client, "interval-60s", 60_000, DURATION_MS),
   ]);
-  return results.flat();
+  return createVerdict(results.flat(), "joins and checkpoints kept their pace");
 });

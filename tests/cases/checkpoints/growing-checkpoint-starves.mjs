@@ -3,22 +3,16 @@
 // Each credit covers the size that its checkpoint had a block earlier, so the checkpoint does not fit until every
 // byte has changed. `--control` keeps rewriting the same 60 kB, so that the checkpoint stops growing.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
 const [MATCH_COUNT, DURATION_MS, LIMIT_MS] = [400, 50000, 15000];
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
-  editToml(cluster.genesis, (genesis) => (genesis.parameters.budget.writes_per_s = 600));
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
+  editToml(cluster.genesisPath, (genesis) => (genesis.parameters.budget.writes_per_s = 600));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const keys = Array.from({ length: 8 }, (_, index) => `terrain/${index}`);
   const transaction = keys.reduce(
     (partial, key) => partial.put(key, new Uint8Array(60000)),

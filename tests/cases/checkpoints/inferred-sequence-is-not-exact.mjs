@@ -3,9 +3,14 @@
 // pass, but not their acknowledgement. Another writer then applies as many transactions.
 // With --control, the other writer applies one more, so that the counts do not coincide.
 import { createNetwork } from "../support/network.mjs";
-import { Transaction, connect, isControl, runCase, sleep } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("every exact sequence is right", [], async ({ cluster, client }) => {
+const PASS_MESSAGE = "every exact sequence is right";
+
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const other = await client.delegate("match", {
     keys: ["board", "other"],
     slot: 1,
@@ -13,13 +18,13 @@ await runCase("every exact sequence is right", [], async ({ cluster, client }) =
     checkpointIntervalMs: 60_000,
   });
   const network = await createNetwork(cluster.profilePath);
-  const writerClient = await connect(cluster.profilePath, { createSocket: network.createSocket });
+  const writerClient = await cluster.connect({ createSocket: network.createSocket });
   const writer = await writerClient.attach("match", { subscribe: true, autoRevoke: false });
   const results = [];
   let submittedCount = 0;
   // Each burst fills a part of the update window, until one crosses its end.
   for (let burst = 0; writer.state.sequence === results.length; burst++) {
-    if (burst === 20) return [];
+    if (burst === 20) return createVerdict([], PASS_MESSAGE);
     if (burst > 0) {
       network.executor.dropsRequests = false;
       network.executor.resetConnections();
@@ -59,9 +64,12 @@ await runCase("every exact sequence is right", [], async ({ cluster, client }) =
     ({ isSequenceExact, sequence, expected }) => isSequenceExact && sequence !== expected,
   );
   const last = wrong.at(-1);
-  return last
-    ? [
-        `${wrong.length} exact sequences are wrong: ${last.sequence} for ${last.expected}, and the other writer got ${otherSequences[0]} to ${otherSequences.at(-1)}`,
-      ]
-    : [];
+  return createVerdict(
+    last
+      ? [
+          `${wrong.length} exact sequences are wrong: ${last.sequence} for ${last.expected}, and the other writer got ${otherSequences[0]} to ${otherSequences.at(-1)}`,
+        ]
+      : [],
+    PASS_MESSAGE,
+  );
 });

@@ -3,25 +3,19 @@
 // With `--small` the transaction has 8 bytes and the round trip is 1.5 s, which costs the lease.
 // `--control` uses a round trip of 0.2 s.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  TIMEOUT,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  withTimeout,
-} from "../support/process-cluster.mjs";
+import { TIMEOUT, Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
 const LIMIT_MS = 90000;
 const isSmall = process.argv.includes("--small");
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const [executor] = cluster.executors;
-  const link = await cluster.addLedgerProxies(executor);
+  const link = await addLedgerProxies(executor);
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const keys = Array.from({ length: 8 }, (_, index) => `terrain/${index}`);
   const game = await client.delegate("match", { keys });
   link.delayMs = (isControl ? 200 : isSmall ? 1500 : 900) / 2;

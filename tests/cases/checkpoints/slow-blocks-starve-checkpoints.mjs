@@ -4,12 +4,14 @@
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const syncMs = process.env.SYNC_MS ?? "1400";
   const roundTripMs = isControl ? 0 : Number(process.env.ROUND_TRIP_MS ?? 60);
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const library = `${cluster.directory}/disk-faults.so`;
   const source = fileURLToPath(new URL("../support/disk-faults.c", import.meta.url));
   execFileSync("cc", ["-shared", "-fPIC", "-o", library, source]);
@@ -19,10 +21,10 @@ await runMain(async (isControl) => {
     DISK_FAULT_DIRECTORY: cluster.directory,
     DISK_DELAY_MS: syncMs,
   };
-  cluster.voters.forEach((node) => (node.spawnOptions = { env }));
-  (await cluster.addLedgerProxies(cluster.executors[0])).delayMs = roundTripMs / 2;
+  cluster.voters.forEach((node) => (node.environment = env));
+  (await addLedgerProxies(cluster.executors[0])).delayMs = roundTripMs / 2;
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const [revoked] = await Promise.all(
     [
       ["revoked", undefined],

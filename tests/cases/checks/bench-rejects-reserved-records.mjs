@@ -4,9 +4,9 @@ import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { BINARY, runMain } from "../support/process-cluster.mjs";
+import { BINARY, isControl, runCase } from "../support/case.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const directory = fs.mkdtempSync(join(tmpdir(), "leasehold-case-"));
   process.on("exit", () => fs.rmSync(directory, { recursive: true, force: true }));
   const scenario = join(directory, "scenario.toml");

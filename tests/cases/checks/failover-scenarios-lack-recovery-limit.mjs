@@ -2,9 +2,9 @@
 // --control checks the scenarios of recoveries instead.
 import fs from "node:fs";
 import { parse } from "smol-toml";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const paths = fs
     .readdirSync("scenarios", { recursive: true })
     .filter((path) =>

@@ -2,7 +2,7 @@
 // congestion, and also if the name was revoked once before that delegation began. --control omits both events.
 import { CHECKS } from "../../independent/src/checks.js";
 import { History } from "../../independent/src/history.js";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 
 const [name, executor] = ["audit/table/0", "executor-1"];
 const REVERT_EVENTS = [
@@ -31,7 +31,7 @@ const EXCUSES = {
   "an earlier revoke": { type: "revoke", at: 1000, name },
 };
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const acceptedExcuses = Object.keys(EXCUSES).filter((excuse) => {
     const events = REVERT_EVENTS.concat(isControl ? [] : EXCUSES[excuse]).sort(
       (left, right) => left.at - right.at,

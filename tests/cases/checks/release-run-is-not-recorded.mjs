@@ -3,9 +3,9 @@
 // parts of these names that do nothing.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const script = fs.readFileSync(".ci/release", "utf8");
   const names = [...script.matchAll(/^run_part (\S+)/gm)].map(([, name]) => name);
   if (names.length === 0) throw new Error(".ci/release has no part");

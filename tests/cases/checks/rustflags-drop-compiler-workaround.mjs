@@ -4,11 +4,11 @@ import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 
 const FLAG = "-enable-interleaved-mem-accesses=false";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const directory = fs.mkdtempSync(join(tmpdir(), "leasehold-case-"));
   process.on("exit", () => fs.rmSync(directory, { recursive: true, force: true }));
   const env = {

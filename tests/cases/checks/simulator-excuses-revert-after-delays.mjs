@@ -1,14 +1,16 @@
 // P5: the simulator's `connection_delay` holds messages for up to 2.5 s in each direction, and then excuses a lost
 // lease. No assumption does: the executor runs, is not paused, and reaches every voter. Here each message between
 // the executors and the voters takes DELAY_MS (2400) for 20 s. --control uses 500 ms.
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const delayMs = isControl ? 500 : Number(process.env.DELAY_MS ?? 2400);
-  const cluster = await Cluster.create(4);
-  const links = await Promise.all(cluster.executors.map((it) => cluster.addLedgerProxies(it)));
+  const cluster = await Cluster.create({ executorCount: 4, genesis: {} });
+  const links = await Promise.all(cluster.executors.map((it) => addLedgerProxies(it)));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const names = cluster.executors.map(({ name }) => name);
   for (const name of names) {
     const match = await client.delegate(name, { keys: [name], executor: name, autoRevoke: false });

@@ -1,11 +1,13 @@
 // A game server restarts as docs/rust-sdk.md describes, and attaches to each of its matches, while a round of
 // checkpoints takes about 45 s. Every attach must succeed. With --control the matches have small changes, so there is no backlog.
 import { randomBytes } from "node:crypto";
-import { Transaction, connect, isControl, runCase } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 1200;
-await runCase(1, async (cluster) => {
-  const client = await cluster.restartWithParameter("writes_per_s", 100);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1, genesis: { writes_per_s: 100 } });
+  const client = await cluster.connect();
   const games = [];
   while (games.length < MATCH_COUNT)
     games.push(
@@ -20,7 +22,7 @@ await runCase(1, async (cluster) => {
       game.apply(new Transaction().put(`match/${index}`, randomBytes(isControl ? 10 : 15_000))),
     ),
   );
-  const [server, startTime] = [await connect(cluster.profile), Date.now()];
+  const [server, startTime] = [await cluster.connect(), Date.now()];
   const results = await Promise.allSettled(
     games.map(({ number }) => server.attach(number).then(() => Date.now() - startTime)),
   );
@@ -29,5 +31,8 @@ await runCase(1, async (cluster) => {
   console.log(
     `median attach: ${durations[MATCH_COUNT / 2]} ms; first error: ${failures[0]?.reason.code} ${failures[0]?.reason.message}`,
   );
-  return [failures.length === 0, `${failures.length} of ${MATCH_COUNT} attaches failed`];
+  return {
+    hasPassed: failures.length === 0,
+    message: `${failures.length} of ${MATCH_COUNT} attaches failed`,
+  };
 });

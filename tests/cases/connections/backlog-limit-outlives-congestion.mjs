@@ -1,9 +1,11 @@
 // The link to the executor is slow for 7.5 s and then recovers. From 5 s later, the application submits a
 // turn of 50 transactions every 3 s, each applied within milliseconds. None may be refused.
 // With --control the link is never slow.
-import { isControl, loadProfile, runCase, sleep, Transaction } from "../support/client-cluster.mjs";
+import { Transaction, isControl, loadProfile, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
   const profile = await loadProfile(cluster.profilePath);
   let isSlow = false;
   const createSocket = (url) => {
@@ -16,7 +18,7 @@ await runCase([], async ({ cluster, createClient }) => {
     return socket;
   };
   const game = await (
-    await createClient({ createSocket })
+    await cluster.connect({ createSocket })
   ).delegate("match", { keys: ["counter"] });
   const applyTransaction = () => game.apply(new Transaction().add("counter", 1));
   isSlow = !isControl;
@@ -28,8 +30,8 @@ await runCase([], async ({ cluster, createClient }) => {
     const results = await Promise.allSettled(Array.from({ length: 50 }, applyTransaction));
     refusalCounts.push(results.filter(({ reason }) => reason?.code === "overloaded").length);
   }
-  return [
-    refusalCounts.every((count) => count === 0),
-    `refusals per turn on a healthy link: ${refusalCounts.join(", ")}`,
-  ];
+  return {
+    hasPassed: refusalCounts.every((count) => count === 0),
+    message: `refusals per turn on a healthy link: ${refusalCounts.join(", ")}`,
+  };
 });

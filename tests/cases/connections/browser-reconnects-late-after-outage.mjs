@@ -9,13 +9,15 @@ import {
   separateHosts,
   startBrowser,
 } from "../support/browser.mjs";
-import { Cluster, getOption, runCase, sleep } from "../support/firewall-cluster.mjs";
+import { getOption, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   separateHosts(cluster);
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["score"] });
   const evaluate = await startBrowser(
     cluster,
@@ -27,11 +29,9 @@ await runCase(async (isControl) => {
   );
   await evaluate(measureApply, 5000);
   const outageSeconds = getOption("seconds", 90);
-  cluster.setRules([
-    `meta skgid ${BROWSER_GROUP_ID} tcp dport != ${PAGE_PORT} reject with tcp reset`,
-  ]);
+  setRules([`meta skgid ${BROWSER_GROUP_ID} tcp dport != ${PAGE_PORT} reject with tcp reset`]);
   await sleep(outageSeconds * 1000);
-  cluster.setRules([]);
+  setRules([]);
   const latencyMs = await evaluate(measureApply, 70000);
   return {
     hasPassed: latencyMs < 6000,

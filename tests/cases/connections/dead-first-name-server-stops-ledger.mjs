@@ -3,14 +3,16 @@
 // for 3 s. The ledger must run again afterwards. `--control` keeps the first name server running.
 // `--restart` restarts one follower instead of dropping packets.
 import dns from "node:dns/promises";
-import { Cluster, log, pollUntil, runCase, sleep } from "../support/firewall-cluster.mjs";
+import { isControl, log, pollUntil, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
 import { startNameServers, useHostNames } from "../support/host-faults.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const [firstServer] = await startNameServers(cluster);
   cluster.nodes.forEach((node) => useHostNames(cluster, node.config));
-  await cluster.startAll();
+  await cluster.startNodes();
   await sleep(2000);
   firstServer.isSilent = !isControl;
   const startTime = performance.now();
@@ -30,10 +32,10 @@ await runCase(async (isControl) => {
       message: `${follower.name} ${hasPassed ? "rejoined" : "did not rejoin in 60 s"}: ${await cluster.describeNodes()}`,
     };
   }
-  cluster.setRules(["meta l4proto tcp drop"]);
+  setRules(["meta l4proto tcp drop"]);
   await sleep(3000);
-  cluster.setRules([]);
-  const write = await cluster.runCommand("client", "put", "key", "1", "--timeout", "60s");
+  setRules([]);
+  const write = await cluster.tryCommand("client", "put", "key", "1", "--timeout", "60s");
   log(write.output);
   const hasPassed = write.exitCode === 0;
   return {

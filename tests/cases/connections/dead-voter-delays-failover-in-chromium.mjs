@@ -2,13 +2,14 @@
 // match's primary is killed. The player must see a pause of under a second. It takes 4.5 minutes, because Chromium
 // remembers successful connections for up to 4. `--control` keeps the follower running.
 import { joinMatch, measureApply, separateHosts, startBrowser } from "../support/browser.mjs";
-import { Cluster, runCase, sleep, waitUntil } from "../support/firewall-cluster.mjs";
+import { isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ executorCount: 2 });
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 2, mtu: 1500 });
   separateHosts(cluster);
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["score"], standby: true });
   const evaluate = await startBrowser(cluster, "chromium");
   await evaluate(

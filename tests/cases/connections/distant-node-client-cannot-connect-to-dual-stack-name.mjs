@@ -2,12 +2,13 @@
 // and must read, as the command line does. `--control` omits the AAAA records.
 import fs from "node:fs";
 import net from "node:net";
-import { Cluster, log, runCase, runShell, waitUntil } from "../support/firewall-cluster.mjs";
+import { isControl, log, runCase, runShell, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { overrideFile, useHostNames } from "../support/host-faults.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes();
   cluster.spawnProcess(
     ["python3", new URL("delay-packets.py", import.meta.url).pathname, 150],
     `${cluster.directory}/delay.log`,
@@ -39,13 +40,9 @@ await runCase(async (isControl) => {
   );
   useHostNames(cluster, `${cluster.directory}/client.toml`);
   log(
-    `the command line's \`get\` exits with ${(await cluster.runCommand("client", "get", "key")).exitCode}`,
+    `the command line's \`get\` exits with ${(await cluster.tryCommand("client", "get", "key")).exitCode}`,
   );
-  const result = await (
-    await cluster.connectClient()
-  )
-    .read(["key"])
-    .then(() => "succeeded", String);
+  const result = await (await cluster.connect()).read(["key"]).then(() => "succeeded", String);
   return {
     hasPassed: result === "succeeded",
     message: `the read in Node ${process.version}: ${result}`,

@@ -2,15 +2,16 @@
 // A proxy behind that link forwards only complete WebSocket frames, so the node reports no progress.
 // The write must complete. With --control the proxy forwards each byte at once.
 import { createConnection, createServer } from "node:net";
+import { once } from "node:events";
 import {
   Transaction,
   describeResult,
   isControl,
   loadProfile,
-  once,
   runCase,
   settle,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const BYTES_PER_MS = 20;
 
@@ -47,7 +48,8 @@ function forwardConnection(socket, port) {
   });
 }
 
-await runCase([], async ({ cluster, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
   const { createSocket, ledgerUrls } = await loadProfile(cluster.profilePath);
   const proxyPorts = new Map();
   for (const { port } of ledgerUrls.map((url) => new URL(url))) {
@@ -55,7 +57,7 @@ await runCase([], async ({ cluster, createClient }) => {
     await once(proxy.listen(0, "127.0.0.1"), "listening");
     proxyPorts.set(port, proxy.address().port);
   }
-  const writer = await createClient({
+  const writer = await cluster.connect({
     createSocket: (text) =>
       createSocket(Object.assign(new URL(text), { port: proxyPorts.get(new URL(text).port) }).href),
   });
@@ -65,5 +67,8 @@ await runCase([], async ({ cluster, createClient }) => {
   const startTime = performance.now();
   const result = await settle(writer.write(transaction), 60_000);
   const latencyMs = Math.round(performance.now() - startTime);
-  return ["value" in result, `the write after ${latencyMs} ms: ${describeResult(result)}`];
+  return {
+    hasPassed: "value" in result,
+    message: `the write after ${latencyMs} ms: ${describeResult(result)}`,
+  };
 });

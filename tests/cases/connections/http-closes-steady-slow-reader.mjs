@@ -2,9 +2,13 @@
 // A client reads a response of 5.6 MB at a steady 100 kB/s, and must get all of it. With --control it reads 1 MB/s.
 import { randomBytes } from "node:crypto";
 import { get } from "node:http";
-import { isControl, once, runCase, sleep, Transaction } from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await Promise.all(
     Array.from({ length: 70 }, (_, index) =>
       client.write(new Transaction().put(`item/${index}`, randomBytes(60_000))),
@@ -29,8 +33,8 @@ await runCase([], async ({ cluster, client }) => {
     failure = `, then ${error.code}`;
   }
   if (maxPauseMs > 5000) throw new Error(`the reader paused for ${maxPauseMs} ms`);
-  return [
-    receivedBytes === expectedBytes,
-    `received ${receivedBytes} of ${expectedBytes} bytes with pauses of at most ${maxPauseMs.toFixed(0)} ms${failure}`,
-  ];
+  return {
+    hasPassed: receivedBytes === expectedBytes,
+    message: `received ${receivedBytes} of ${expectedBytes} bytes with pauses of at most ${maxPauseMs.toFixed(0)} ms${failure}`,
+  };
 });

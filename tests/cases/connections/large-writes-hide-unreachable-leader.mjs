@@ -13,7 +13,8 @@ import {
   runCase,
   settle,
   sleep,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const RECORD_BYTES = isControl ? 6000 : 60_000;
 const WRITE_INTERVAL_MS = 500;
@@ -52,11 +53,13 @@ async function startProxy(targetPort) {
   return { port: proxy.address().port, dropTraffic };
 }
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const leaderPort = await findLeaderPort(cluster);
   const { port, dropTraffic } = await startProxy(leaderPort);
   const { createSocket } = await loadProfile(cluster.profilePath);
-  const writer = await createClient({
+  const writer = await cluster.connect({
     createSocket: (text) => {
       const url = new URL(text);
       return createSocket(url.port === leaderPort ? Object.assign(url, { port }).href : text);
@@ -75,8 +78,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   const latencyMs = Math.round(performance.now() - startTime);
   const blockCount = (await client.getHeight()) - startHeight;
   if ((await findLeaderPort(cluster)) !== leaderPort) throw new Error("the leader has changed");
-  return [
-    "value" in result && latencyMs <= MAX_LATENCY_MS,
-    `a small write after ${latencyMs} ms, in which ${blockCount} blocks committed: ${describeResult(result)}`,
-  ];
+  return {
+    hasPassed: "value" in result && latencyMs <= MAX_LATENCY_MS,
+    message: `a small write after ${latencyMs} ms, in which ${blockCount} blocks committed: ${describeResult(result)}`,
+  };
 });

@@ -1,14 +1,15 @@
 // The client has one URL, that of a load balancer in
 // front of all voters. Each write must commit, or fail within 5 s with a message that names `ledgerUrls`.
 // The control lists the five voters.
-import { Cluster, Transaction, log, runCase } from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, log, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { PROXY_URL, WEBSOCKET_SETTINGS, startNginx } from "../support/nginx.mjs";
 
 const CLIENT_COUNT = 10;
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes();
   await startNginx(cluster, `location / { proxy_pass http://voters; ${WEBSOCKET_SETTINGS} }`);
   const ledgerUrls = isControl ? cluster.voters.map((voter) => voter.http) : [PROXY_URL];
   const results = await Promise.all(
@@ -16,7 +17,7 @@ await runCase(async (isControl) => {
       const startTime = performance.now();
       const result = { hasRead: false };
       try {
-        const client = await cluster.connectClient({ ledgerUrls });
+        const client = await cluster.connect({ ledgerUrls });
         result.hasRead = Boolean(await client.read(["key"]));
         await client.write(new Transaction().put(`key/${index}`, "value"));
       } catch (error) {

@@ -2,30 +2,31 @@
 // client must keep working through those.
 // `--control` answers every lookup.
 import dns from "node:dns/promises";
-import { Cluster, Transaction, log, runCase, sleep } from "../support/firewall-cluster.mjs";
-import { startNameServers, useHostNames, withTimeout } from "../support/host-faults.mjs";
+import { Transaction, isControl, log, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
+import { startNameServers, useHostNames } from "../support/host-faults.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const servers = await startNameServers(cluster);
   useHostNames(cluster, `${cluster.directory}/client.toml`);
-  cluster.editConfig(
-    cluster.executors[0],
+  replaceInFile(
+    cluster.executors[0].config,
     'advertised_address = "127.0.0.1',
     'advertised_address = "game.example.net',
   );
-  await cluster.startAll();
+  await cluster.startNodes();
   const leader = await cluster.waitForLeader();
   if (!isControl)
     servers.forEach(
       (server) => (server.silentName = cluster.voters.find((node) => node !== leader).name),
     );
-  const client = await cluster.connectClient();
+  const client = await cluster.connect();
   for (let second = 0; second < 40; second++)
     await Promise.all([client.read(["key"]), sleep(1000)]);
   log(
     "the command line:",
-    JSON.stringify(await cluster.runCommand("client", "delegate", "other")).slice(0, 100),
+    JSON.stringify(await cluster.tryCommand("client", "delegate", "other")).slice(0, 100),
   );
   const startTime = performance.now();
   const result = await client

@@ -2,13 +2,15 @@
 // the clients and the voter of their site lose the leader. The three other voters reach everyone, and blocks commit.
 // Each of 20 commands chooses its relay at random, and every one must complete.
 // With --control only the clients lose the leader.
-import { Cluster, runCase, sleep } from "../support/firewall-cluster.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
 
 const COMMAND_COUNT = 20;
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll(cluster.voters);
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes(cluster.voters);
   const leader = await cluster.waitForLeader();
   const localVoter = cluster.voters[(cluster.voters.indexOf(leader) + 1) % cluster.voters.length];
   const rules = [`tcp dport ${leader.clientPort} drop`];
@@ -21,13 +23,13 @@ await runCase(async (isControl) => {
       rules.push(`meta skgid ${source.groupId} udp dport ${target.peerPort} drop`);
     }
   }
-  cluster.setRules(rules);
+  setRules(rules);
   await sleep(5000);
 
   const startHeight = (await cluster.getStatus(leader)).height;
   const results = await Promise.all(
     Array.from({ length: COMMAND_COUNT }, (_, index) =>
-      cluster.runCommand("client", "put", `key/${index}`, "1"),
+      cluster.tryCommand("client", "put", `key/${index}`, "1"),
     ),
   );
   const { role, height } = await cluster.getStatus(leader);

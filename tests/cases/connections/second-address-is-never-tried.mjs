@@ -2,11 +2,14 @@
 // IPv6 starts to drop packets, which affects no connection. IPv4 then drops packets for 3 s. The ledger
 // must run again afterwards, and the command line must reach it by name. `--control` leaves IPv6 intact.
 import fs from "node:fs";
-import { Cluster, log, requestJson, runCase, sleep } from "../support/firewall-cluster.mjs";
+import { isControl, log, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
+import { requestJson } from "../support/http.mjs";
 import { overrideFile, useHostNames } from "../support/host-faults.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   overrideFile(
     cluster,
     "/etc/hosts",
@@ -19,18 +22,18 @@ await runCase(async (isControl) => {
   [namedProfile, ...cluster.nodes.map((node) => node.config)].forEach((path) =>
     useHostNames(cluster, path),
   );
-  await cluster.startAll();
+  await cluster.startNodes();
   await sleep(2000);
   const rules = isControl ? [] : ["meta nfproto ipv6 drop"];
-  cluster.setRules(rules);
+  setRules(rules);
   const url = cluster.voters[0].http.replace("127.0.0.1", "ledger-1.example.net");
   log(`fetch of ${url}/readyz: ${(await requestJson(`${url}/readyz`, 3000)).status}`);
-  const read = await cluster.runCommand("named", "get", "key", "--timeout", "15s");
+  const read = await cluster.tryCommand("named", "get", "key", "--timeout", "15s");
   log(`\`get\` by host name exits with ${read.exitCode}: ${read.output}`);
-  cluster.setRules(["meta l4proto tcp drop"]);
+  setRules(["meta l4proto tcp drop"]);
   await sleep(3000);
-  cluster.setRules(rules);
-  const write = await cluster.runCommand("client", "put", "key", "1", "--timeout", "45s");
+  setRules(rules);
+  const write = await cluster.tryCommand("client", "put", "key", "1", "--timeout", "45s");
   return {
     hasPassed: read.exitCode === 0 && write.exitCode === 0,
     message: `the read exited with ${read.exitCode}, and the write after 3 s of packet loss with ${write.exitCode}: ${await cluster.describeNodes()}`,

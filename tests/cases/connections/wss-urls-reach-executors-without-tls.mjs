@@ -2,16 +2,16 @@
 // them with `invalid`, or use TLS for every connection. The control has `https://`.
 import path from "node:path";
 import { pathToFileURL } from "node:url";
-import { Transaction, runCase } from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
 import { createTlsCluster } from "../support/tls.mjs";
 
 const { loadProfile } = await import(
   pathToFileURL(path.resolve("clients/typescript/dist/node.js"))
 );
 
-await runCase(async (isControl) => {
+await runCase(async () => {
   const cluster = await createTlsCluster();
-  await cluster.startAll();
+  await cluster.startNodes();
   const profile = await loadProfile(`${cluster.directory}/client.toml`);
   const ledgerUrls = profile.ledgerUrls.map((url) =>
     isControl ? url : url.replace("https:", "wss:"),
@@ -21,7 +21,7 @@ await runCase(async (isControl) => {
     if (url.startsWith("ws:")) plainUrls.add(url);
     return profile.createSocket(url);
   };
-  const client = await cluster.connectClient({ ledgerUrls, createSocket }).catch((error) => error);
+  const client = await cluster.connect({ ledgerUrls, createSocket }).catch((error) => error);
   if (client.code === "invalid") return { hasPassed: true, message: `refused: ${client.message}` };
   await client.write(new Transaction().add("wallet", 100));
   const startTime = performance.now();

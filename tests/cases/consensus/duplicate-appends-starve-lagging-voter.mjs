@@ -2,20 +2,14 @@
 // It has missed `--backlog-mb` (40) MB, and receives `--mbit` (20) Mbit/s without loss. Each of `--writers` (7)
 // adds 1.2 Mbit/s, so the catch-up needs about 30 s. `--control` omits the limit.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  describeTraffic,
-  getOption,
-  log,
-  pollUntil,
-  runCase,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, getOption, isControl, log, pollUntil, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { describeTraffic, limitDownlink } from "../support/firewall.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   const value = randomBytes(60000);
   let writtenBytes = 0;
   const writeRecord = async (index) => {
@@ -33,7 +27,7 @@ await runCase(async (isControl) => {
   await cluster.stopNode(node);
   await runWriters(80, () => writtenBytes < getOption("backlog-mb", 40) * 1e6);
   runWriters(getOption("writers", 7), () => true).catch((error) => log(error.message));
-  if (!isControl) cluster.limitDownlink(node, getOption("mbit", 20));
+  if (!isControl) limitDownlink(cluster, node, getOption("mbit", 20));
   cluster.startNode(node);
   const startTime = performance.now();
   const timer = setInterval(

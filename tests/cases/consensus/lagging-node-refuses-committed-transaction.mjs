@@ -6,7 +6,9 @@
 import { execFile, execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { promisify } from "node:util";
-import { BINARY, Cluster, log, requestJson, runCase, sleep } from "../support/firewall-cluster.mjs";
+import { BINARY, isControl, log, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { requestJson } from "../support/http.mjs";
 
 /** Uses a new connection, because a paused node closes its idle ones when it continues. */
 async function submitBytes(node, raw) {
@@ -31,9 +33,9 @@ async function submitBytes(node, raw) {
   return { status: Number(status), body: JSON.parse(body) };
 }
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll(cluster.voters);
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes(cluster.voters);
   const leader = await cluster.waitForLeader();
   const follower = cluster.voters.find((node) => node !== leader);
   const publicKey = execFileSync(BINARY, [
@@ -49,7 +51,7 @@ await runCase(async (isControl) => {
   const resubmitAfterPause = async (profileName, runDuringPause) => {
     if (!isControl) follower.child.kill("SIGSTOP");
     await runDuringPause();
-    const { output } = await cluster.runCommand(profileName, "put", `item/${profileName}`, "sold");
+    const { output } = await cluster.tryCommand(profileName, "put", `item/${profileName}`, "sold");
     const [, height, index] = /version (\d+)\.(\d+)/.exec(output);
     const { raw } = (await requestJson(`${leader.http}/v1/blocks/${height}`)).body.transactions[
       index
@@ -63,7 +65,7 @@ await runCase(async (isControl) => {
   };
   const responses = [
     await resubmitAfterPause("market", () =>
-      cluster.runCommand(
+      cluster.tryCommand(
         "admin",
         "principal",
         "grant",

@@ -1,18 +1,20 @@
 // P4: four fully connected voters must run the ledger when the leader's path drops full-size
 // packets (an MTU black hole). One write of 4 KB follows, and the executor of a delegation is killed.
 // `--control` puts the same fault on a follower.
-import { Cluster, Transaction, log, runCase, sleep } from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, log, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
 
 const TIMEOUT_MS = 30000;
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes();
+  const client = await cluster.connect();
   await client.delegate("match", { keys: ["pool"] });
   const leader = await cluster.waitForLeader();
   const node = isControl ? cluster.voters.find((voter) => voter !== leader) : leader;
-  cluster.setRules([
+  setRules([
     `meta skgid ${node.groupId} tcp dport { ${cluster.voters.map((voter) => voter.peerPort)} } meta length > 1400 drop`,
     `tcp dport ${node.peerPort} meta length > 1400 drop`,
   ]);

@@ -6,57 +6,61 @@
  * --matches N, --bytes N, --seconds N.
  */
 import {
-  Cluster,
+  Transaction,
   getOption,
   getTime,
   hasFlag,
-  reportVerdict,
+  isControl,
+  runCase,
   sleep,
-  Transaction,
-} from "../support/bridge-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { getLedgerHeight, startMatches } from "../support/bridge-matches.mjs";
 
-const cluster = await Cluster.start({ executorCount: 2 });
-const client = cluster.createClient();
-const [victim, survivor] = cluster.executors;
-await client.delegate("victim", { keys: ["victim"], executor: victim.name });
-await startMatches(client, {
-  count: getOption("matches", 20),
-  valueBytes: getOption("bytes", 500),
-  intervalMs: 400,
-  options: { executor: survivor.name },
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 2, bridge: true });
+  const client = cluster.bridge.createClient();
+  const [victim, survivor] = cluster.executors;
+  await client.delegate("victim", { keys: ["victim"], executor: victim.name });
+  await startMatches(client, {
+    count: getOption("matches", 20),
+    valueBytes: getOption("bytes", 500),
+    intervalMs: 400,
+    options: { executor: survivor.name },
+  });
+  await sleep(2000);
+  const leader = await cluster.findLeader();
+  if (isControl) cluster.bridge.dropPackets([leader], cluster.nodes);
+  else if (hasFlag("loss"))
+    cluster.bridge.dropPackets(
+      [leader],
+      cluster.nodes,
+      `numgen random mod 100 < ${getOption("loss", 0)}`,
+      true,
+    );
+  else cluster.bridge.dropPackets([leader], cluster.nodes, "ip length > 1400");
+  await cluster.stopNode(victim);
+  const startTime = getTime();
+  let writableSeconds;
+  (async () => {
+    while (!(await client.write(new Transaction().put("victim", "free")).catch(() => sleep(200))));
+    writableSeconds = getTime() - startTime;
+  })();
+  let [height, blockTime, maxGapSeconds] = [0, startTime, 0];
+  for (; getTime() < startTime + getOption("seconds", 60) && !writableSeconds; await sleep(200)) {
+    const nextHeight = await getLedgerHeight(cluster);
+    if (nextHeight > height) [height, blockTime] = [nextHeight, getTime()];
+    maxGapSeconds = Math.max(maxGapSeconds, getTime() - blockTime);
+  }
+  const getReadiness = (node) =>
+    fetch(`${node.http}/readyz`, { signal: AbortSignal.timeout(6000) }).then(
+      (response) => response.status,
+      () => "timeout",
+    );
+  return {
+    hasPassed: writableSeconds <= 15 && maxGapSeconds <= 8,
+    message:
+      `longest time without a block ${maxGapSeconds.toFixed(1)} s; the killed executor's record was ${writableSeconds ? `writable after ${writableSeconds.toFixed(1)} s` : "never writable"}; ` +
+      `leader ${leader.name} -> ${(await cluster.findLeader())?.name}; /readyz ${await Promise.all(cluster.voters.map(getReadiness))}`,
+  };
 });
-await sleep(2000);
-const leader = await cluster.findLeader();
-if (hasFlag("control")) cluster.dropPackets([leader], cluster.nodes);
-else if (hasFlag("loss"))
-  cluster.dropPackets(
-    [leader],
-    cluster.nodes,
-    `numgen random mod 100 < ${getOption("loss", 0)}`,
-    true,
-  );
-else cluster.dropPackets([leader], cluster.nodes, "ip length > 1400");
-await cluster.stopNode(victim);
-const startTime = getTime();
-let writableSeconds;
-(async () => {
-  while (!(await client.write(new Transaction().put("victim", "free")).catch(() => sleep(200))));
-  writableSeconds = getTime() - startTime;
-})();
-let [height, blockTime, maxGapSeconds] = [0, startTime, 0];
-for (; getTime() < startTime + getOption("seconds", 60) && !writableSeconds; await sleep(200)) {
-  const nextHeight = await getLedgerHeight(cluster);
-  if (nextHeight > height) [height, blockTime] = [nextHeight, getTime()];
-  maxGapSeconds = Math.max(maxGapSeconds, getTime() - blockTime);
-}
-const getReadiness = (node) =>
-  fetch(`${node.http}/readyz`, { signal: AbortSignal.timeout(6000) }).then(
-    (response) => response.status,
-    () => "timeout",
-  );
-reportVerdict(
-  writableSeconds <= 15 && maxGapSeconds <= 8,
-  `longest time without a block ${maxGapSeconds.toFixed(1)} s; the killed executor's record was ${writableSeconds ? `writable after ${writableSeconds.toFixed(1)} s` : "never writable"}; ` +
-    `leader ${leader.name} -> ${(await cluster.findLeader())?.name}; /readyz ${await Promise.all(cluster.voters.map(getReadiness))}`,
-);

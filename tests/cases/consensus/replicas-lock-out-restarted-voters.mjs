@@ -3,18 +3,12 @@
 // `--control` starts 100 replicas.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
-import {
-  Cluster,
-  getOption,
-  log,
-  pollUntil,
-  requestJson,
-  runCase,
-  sleep,
-} from "../support/firewall-cluster.mjs";
+import { getOption, isControl, log, pollUntil, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { requestJson } from "../support/http.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ replicaCount: 1 });
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, replicaCount: 1, mtu: 1500 });
   // The listener's limits depend on the source address, so each node gets its own, as on separate hosts.
   const rules = [61000, 62000].flatMap((firstId, subnet) =>
     Array.from(
@@ -25,7 +19,7 @@ await runCase(async (isControl) => {
   execFileSync("nft", ["-f", "-"], {
     input: `table ip hosts {\nchain source {\ntype nat hook postrouting priority 100;\n${rules.join("\n")}\n}\n}\n`,
   });
-  await cluster.startAll(cluster.voters);
+  await cluster.startNodes(cluster.voters);
   const template = fs.readFileSync(cluster.replicas[0].config, "utf8");
   const replicas = Array.from(
     { length: isControl ? 100 : getOption("replicas", 130) },
@@ -65,9 +59,9 @@ await runCase(async (isControl) => {
   );
   log(
     "before any fault:",
-    (await cluster.runCommand("client", "put", "key", "0", "--timeout", "5s")).output,
+    (await cluster.tryCommand("client", "put", "key", "0", "--timeout", "5s")).output,
   );
-  const leader = await cluster.findLeader();
+  const leader = await cluster.findLeader(300);
   const follower = cluster.voters.find((node) => node !== leader);
   const failures = [];
   for (const nodes of [[follower], cluster.voters]) {
@@ -85,7 +79,7 @@ await runCase(async (isControl) => {
     if (!areReady)
       failures.push(`${nodes.length} restarted voter(s) were not all ready after 25 s`);
   }
-  log((await cluster.runCommand("client", "put", "key", "1", "--timeout", "5s")).output);
+  log((await cluster.tryCommand("client", "put", "key", "1", "--timeout", "5s")).output);
   return {
     hasPassed: failures.length === 0,
     message: `with ${replicas.length} replicas, ${failures.join(", and ") || "restarted voters rejoin"}`,

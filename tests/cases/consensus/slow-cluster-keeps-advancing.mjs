@@ -6,17 +6,18 @@ import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
 import {
-  Cluster,
-  Link,
   Transaction,
   getOption,
+  isControl,
   log,
   pollUntil,
-  requestJson,
   runCase,
   sleep,
-  startProxy,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
+import { enableDiskFaults } from "../support/disk-faults.mjs";
+import { requestJson } from "../support/http.mjs";
+import { SharedLink, startSharedProxy } from "../support/proxies.mjs";
 
 const TIMEOUT_MS = 120000;
 
@@ -36,19 +37,19 @@ async function startDelayingProxy(targetPort, delayMs) {
   return server.address().port;
 }
 
-await runCase(async (isControl) => {
+await runCase(async () => {
   process.env.DISK_DELAY_MS = isControl ? 0 : getOption("sync-ms", 1500);
-  const cluster = await Cluster.create();
-  cluster.enableDiskFaults();
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  enableDiskFaults(cluster);
   const { voters } = cluster;
   for (const node of voters) {
     fs.writeFileSync(`${node.faultDirectory}/delay`, "");
-    const link = new Link();
+    const link = new SharedLink();
     link.bitsPerSecond = isControl ? Infinity : getOption("mbit", 5) * 1e6;
     const delayMs = isControl ? 0 : getOption("round-trip-ms", 400) / 2;
-    const port = await startDelayingProxy(await startProxy(node.peerPort, link), delayMs);
+    const port = await startDelayingProxy(await startSharedProxy(node.peerPort, link), delayMs);
     for (const other of voters.filter((voter) => voter !== node))
-      cluster.editConfig(other, `127.0.0.1:${node.peerPort}"`, `127.0.0.1:${port}"`);
+      replaceInFile(other.config, `127.0.0.1:${node.peerPort}"`, `127.0.0.1:${port}"`);
   }
   const isReady = async (node) => (await requestJson(`${node.http}/readyz`, 7000)).status === 200;
   const countReady = async (nodes) =>
@@ -63,7 +64,7 @@ await runCase(async (isControl) => {
 
   voters.forEach((node) => cluster.startNode(node));
   await checkPhase("the start", async () => (await countReady(voters)) === voters.length);
-  const client = await cluster.connectClient();
+  const client = await cluster.connect();
   const writeRecord = (index) =>
     client.write(new Transaction().put(`record/${index}`, randomBytes(60000))).catch(() => false);
   await checkPhase("the burst", async () =>

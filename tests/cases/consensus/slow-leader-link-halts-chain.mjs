@@ -4,33 +4,32 @@
 // `--tc` limits the link with tc instead of proxies.
 import { randomBytes } from "node:crypto";
 import {
-  Cluster,
-  Link,
   Transaction,
-  describeTraffic,
   getOption,
-  limitMarkedPackets,
+  isControl,
   log,
   pollUntil,
   runCase,
   sleep,
-  startProxy,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
+import { describeTraffic, limitMarkedPackets, setRules } from "../support/firewall.mjs";
+import { SharedLink, startSharedProxy } from "../support/proxies.mjs";
 
 const USES_TC = process.argv.includes("--tc");
 const TIMEOUT_MS = getOption("timeout-s", 60) * 1000;
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   for (const source of USES_TC ? [] : cluster.voters) {
-    source.uplink = new Link();
+    source.uplink = new SharedLink();
     for (const target of cluster.voters.filter((node) => node !== source)) {
-      const port = await startProxy(target.peerPort, source.uplink);
-      cluster.editConfig(source, `"127.0.0.1:${target.peerPort}"`, `"127.0.0.1:${port}"`);
+      const port = await startSharedProxy(target.peerPort, source.uplink);
+      replaceInFile(source.config, `"127.0.0.1:${target.peerPort}"`, `"127.0.0.1:${port}"`);
     }
   }
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const leader = await cluster.waitForLeader();
   const getHeight = async () =>
     Math.max(
@@ -40,7 +39,7 @@ await runCase(async (isControl) => {
     );
   if (!isControl && !USES_TC) leader.uplink.bitsPerSecond = getOption("mbit", 10) * 1e6;
   if (!isControl && USES_TC) {
-    cluster.setRules([
+    setRules([
       `meta skgid ${leader.groupId} tcp dport { ${cluster.voters.map((node) => node.peerPort)} } meta priority set 1:1`,
     ]);
     limitMarkedPackets(getOption("mbit", 10));

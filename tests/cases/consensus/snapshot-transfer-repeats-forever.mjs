@@ -5,20 +5,25 @@
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import {
-  Cluster,
   Transaction,
-  describeTraffic,
   getOption,
+  isControl,
   log,
   pollUntil,
   runCase,
   sleep,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { describeTraffic, limitDownlink } from "../support/firewall.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ snapshotIntervalBytes: 1 << 20 });
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+await runCase(async () => {
+  const cluster = await Cluster.create({
+    executorCount: 1,
+    snapshotIntervalBytes: 1 << 20,
+    mtu: 1500,
+  });
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   const writeRecords = (first, count) =>
     Promise.all(
       Array.from({ length: count }, (_, index) =>
@@ -39,7 +44,7 @@ await runCase(async (isControl) => {
   hasLoad = !isControl;
   await cluster.stopNode(node);
   fs.rmSync(node.data_dir, { recursive: true });
-  cluster.limitDownlink(node, getOption("mbit", 20));
+  limitDownlink(cluster, node, getOption("mbit", 20));
   await sleep(500);
   cluster.startNode(node);
   const startTime = performance.now();

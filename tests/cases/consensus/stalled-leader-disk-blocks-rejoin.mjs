@@ -2,19 +2,15 @@
 // restart, one after the other, with intact disks. They must rejoin, and the chain must continue.
 // `--control` blocks the syncs of a follower instead.
 import fs from "node:fs";
-import {
-  Cluster,
-  log,
-  pollUntil,
-  requestJson,
-  runCase,
-  sleep,
-} from "../support/firewall-cluster.mjs";
+import { isControl, log, pollUntil, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { enableDiskFaults } from "../support/disk-faults.mjs";
+import { requestJson } from "../support/http.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  cluster.enableDiskFaults();
-  await cluster.startAll();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  enableDiskFaults(cluster);
+  await cluster.startNodes();
   const leader = await cluster.waitForLeader();
   const followers = cluster.voters.filter((node) => node !== leader);
   const stalledNode = isControl ? followers[3] : leader;
@@ -22,11 +18,11 @@ await runCase(async (isControl) => {
   await sleep(5000);
   log(
     `the syncs of ${stalledNode.name} block:`,
-    (await cluster.runCommand("client", "put", "key", "1")).output,
+    (await cluster.tryCommand("client", "put", "key", "1")).output,
   );
   const missingNames = [];
   for (const node of followers.slice(0, 2)) {
-    const safety = await cluster.runCommand(
+    const safety = await cluster.tryCommand(
       "admin",
       "status",
       "--wait-until-safe",
@@ -47,7 +43,7 @@ await runCase(async (isControl) => {
     );
   }
   log(await cluster.describeNodes());
-  const write = await cluster.runCommand("client", "put", "key", "2", "--timeout", "30s");
+  const write = await cluster.tryCommand("client", "put", "key", "2", "--timeout", "30s");
   log(write.output);
   log(await cluster.describeNodes());
   if (write.exitCode === 0 && missingNames.length === 0)

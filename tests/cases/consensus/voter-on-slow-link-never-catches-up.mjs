@@ -2,25 +2,19 @@
 // of `--mbit` (5) Mbit/s, on which they need 10 s. The chain is idle meanwhile, and tc drops no packet.
 // `--replica` uses a read replica instead. `--control` omits the limit.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  describeTraffic,
-  getOption,
-  log,
-  pollUntil,
-  runCase,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, getOption, isControl, log, pollUntil, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { describeTraffic, limitDownlink } from "../support/firewall.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ replicaCount: 1 });
-  await cluster.startAll();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, replicaCount: 1, mtu: 1500 });
+  await cluster.startNodes();
   const leader = await cluster.waitForLeader();
   const node = process.argv.includes("--replica")
     ? cluster.replicas[0]
     : cluster.voters.find((voter) => voter !== leader);
-  if (!isControl) cluster.limitDownlink(node, getOption("mbit", 5));
-  const client = await cluster.connectClient();
+  if (!isControl) limitDownlink(cluster, node, getOption("mbit", 5));
+  const client = await cluster.connect();
   await cluster.stopNode(node);
   for (let round = 0; round < 20; round += 1) {
     await Promise.all(

@@ -4,13 +4,8 @@
 import dgram from "node:dgram";
 import { once } from "node:events";
 import fs from "node:fs";
-import {
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { createDeployment, printCommand, runCommand } from "../support/deployment.mjs";
 
 /** Answers A queries from `addresses`, or nothing if `isSilent`. */
 async function startNameServer(host, addresses, isSilent) {
@@ -50,7 +45,7 @@ await runCase(async () => {
   for (const command of commands)
     if ((await printCommand(command, 35_000)).status !== 0) failed.push(command);
   return {
-    isPassed: failed.length === 0,
+    hasPassed: failed.length === 0,
     message: `\`get\` works, and these commands fail: ${JSON.stringify(failed)}`,
   };
 });

@@ -2,14 +2,12 @@
 // before `manage remove`. In that order the executor cannot commit, and its delegations revert.
 // --control runs the printed commands in the reverse order.
 import fs from "node:fs";
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
-  log,
   printCommand,
   readJson,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -31,7 +29,7 @@ await runCase(async () => {
   const { state } = await readJson("leasehold delegation 1"),
     [record] = (await readJson("leasehold get --integer match/1")).records;
   return {
-    isPassed: record.integer === "7",
+    hasPassed: record.integer === "7",
     message: `delegation 1 is ${state}, and match/1 is ${record.integer}`,
   };
 });

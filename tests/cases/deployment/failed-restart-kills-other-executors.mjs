@@ -1,23 +1,16 @@
 // P5: one of two executors of `--per-core` dies while the host can start no process (RLIMIT_NPROC, for 2 s).
 // The other executor is healthy, and must lose nothing. `--control` leaves the limit alone.
 import fs from "node:fs";
-import {
-  BINARY,
-  Cluster,
-  log,
-  runCase,
-  runShell,
-  sleep,
-  waitUntil,
-} from "../support/firewall-cluster.mjs";
+import { BINARY, isControl, log, runCase, runShell, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
 import { describeMatch, finishAndCheck, startMatch } from "../support/host-faults.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const [node] = cluster.executors;
   // RLIMIT_NPROC does not apply to root.
   const asUser = `setpriv --reuid ${100000 + process.pid} --regid ${node.groupId} --clear-groups`;
-  cluster.editConfig(node, /^http_listen = .*/m, 'http_listen = "127.0.0.1:7300"');
+  replaceInFile(node.config, /^http_listen = .*/m, 'http_listen = "127.0.0.1:7300"');
   node.http = "http://127.0.0.1:7300";
   fs.copyFileSync(BINARY, `${cluster.directory}/leasehold`);
   runShell(`chown -R ${100000 + process.pid} ${cluster.directory}`);
@@ -28,8 +21,8 @@ await runCase(async (isControl) => {
     "--per-core",
     "2",
   ];
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   await waitUntil(
     "two leases",
     20000,

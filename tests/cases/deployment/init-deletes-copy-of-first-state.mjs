@@ -1,10 +1,10 @@
 // If one of the chain's files is missing, `init` names it and changes nothing.
 // The stored import is missing; a stored backup takes the same path. With --control, genesis.toml is missing.
 import fs from "node:fs";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 import { createDeployment, runInit } from "../support/init.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   createDeployment();
   fs.rmSync(
     `deployment/${isControl ? "genesis.toml" : fs.readdirSync("deployment").find((name) => name.startsWith("import-"))}`,

@@ -1,10 +1,10 @@
 // `principals.toml` cannot be generated again, so `init` must sync it before it replaces the earlier one.
 // --control checks `principal-log.toml` instead.
 import fs from "node:fs";
-import { runMain } from "../support/process-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
 import { createDeployment, runInit } from "../support/init.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   createDeployment();
   fs.writeFileSync("hosts.toml", fs.readFileSync("hosts.toml", "utf8").replace("match/", "item/"));
   const { status, output } = runInit([], ["strace", "-fy", "-o", "calls", "-e", "fsync,/^rename"]);

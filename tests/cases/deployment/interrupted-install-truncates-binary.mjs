@@ -2,14 +2,8 @@
 // because the remote `cat` takes the closed input for the end of the file. The node then cannot start again.
 // --control does not interrupt the connection.
 import fs from "node:fs";
-import {
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-  tryCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { createDeployment, printCommand, runCommand, tryCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -27,7 +21,7 @@ await runCase(async () => {
   await runCommand("ssh root@ledger-1.example.net systemctl restart leasehold-ledger-1.service");
   const { status } = await tryCommand("deployment/manage wait ledger-1", 15_000);
   return {
-    isPassed: status === 0,
+    hasPassed: status === 0,
     message: `the installed binary has ${byteCount} bytes, and ledger-1 ${status === 0 ? "starts" : "cannot start"} again`,
   };
 });

@@ -2,17 +2,8 @@
 // --unsafe-poll-answers. They write a new log segment. Afterwards they must start from their units again.
 // --control runs that command as the unit's user, as the guide does.
 import { randomBytes } from "node:crypto";
-import {
-  GAME,
-  Transaction,
-  connect,
-  createDeployment,
-  isControl,
-  log,
-  runCase,
-  runCommand,
-  tryCommand,
-} from "../support/deployment.mjs";
+import { Transaction, connect, isControl, log, runCase } from "../support/case.mjs";
+import { GAME, createDeployment, runCommand, tryCommand } from "../support/deployment.mjs";
 
 const VOTERS = [1, 2, 3, 4, 5].map((number) => `ledger-${number}`);
 const SURVIVORS = VOTERS.slice(0, 3);
@@ -53,9 +44,9 @@ await runCase(async () => {
     await runCommand(`deployment/manage install ${name}`);
     if ((await tryCommand(`deployment/manage wait ${name}`, 20_000)).status !== 0) {
       log(await runOnHost(name, "ls -l /var/lib/leasehold/*; tail -n 1 /var/lib/*.service.log"));
-      return { isPassed: false, message: `${name} does not start from its unit` };
+      return { hasPassed: false, message: `${name} does not start from its unit` };
     }
   }
   await runCommand(`leasehold put match/last value ${GAME}`);
-  return { isPassed: true, message: "every voter runs from its unit" };
+  return { hasPassed: true, message: "every voter runs from its unit" };
 });

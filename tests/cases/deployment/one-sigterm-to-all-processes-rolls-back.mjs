@@ -1,17 +1,18 @@
 // Each process of `executor --per-core` gets one SIGTERM, as from `systemctl kill` or a unit with
 // systemd's default KillMode. Nothing may be rolled back. `--control` signals only the supervisor.
 import fs from "node:fs";
-import { Cluster, log, runCase, sleep, waitUntil } from "../support/firewall-cluster.mjs";
+import { isControl, log, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { describeMatch, finishAndCheck, startMatch } from "../support/host-faults.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ executorCount: 2 });
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 2, mtu: 1500 });
   const [supervised, other] = cluster.executors;
   supervised.command.push("--per-core", "1");
-  await cluster.startAll([...cluster.voters, supervised]);
-  const client = await cluster.connectClient();
+  await cluster.startNodes([...cluster.voters, supervised]);
+  const client = await cluster.connect();
   const match = await startMatch(client, "match", { checkpointIntervalMs: 30000 });
-  await cluster.startAll([other]);
+  await cluster.startNodes([other]);
   await sleep(3000);
   const { pid } = supervised.child;
   const childIds = fs

@@ -1,15 +1,8 @@
 // A voter's host loses power 8 s after `manage restart` has reported success. The voter must start
 // again. Its /etc/leasehold is an ext4 image with default options, and a copy of that image is the disk after the
 // power loss. `--control` syncs the file system first. Needs mkfs.ext4 and a loop device.
-import {
-  createDeployment,
-  isControl,
-  log,
-  runCase,
-  runCommand,
-  sleep,
-  tryCommand,
-} from "../support/deployment.mjs";
+import { isControl, log, runCase, sleep } from "../support/case.mjs";
+import { createDeployment, runCommand, tryCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -32,7 +25,7 @@ await runCase(async () => {
   await runOnHost("systemctl restart leasehold-ledger-1.service");
   const { status } = await tryCommand("deployment/manage wait ledger-1", 20_000);
   return {
-    isPassed: status === 0,
+    hasPassed: status === 0,
     message: `ledger-1 is ${status === 0 ? "ready" : "not ready 20 s"} after the power loss`,
   };
 });

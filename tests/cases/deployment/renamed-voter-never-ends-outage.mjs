@@ -3,22 +3,19 @@
 // Their loop waits for an executor, which needs the ledger, before any voter has learned the new name.
 // --control leaves out the power loss. --other-domain does too, and puts the new machine in another domain.
 import fs from "node:fs";
+import { CHECKOUT, isControl, runCase, sleep } from "../support/case.mjs";
 import {
-  checkout,
   createDeployment,
   destroyHost,
-  isControl,
   printCommand,
-  runCase,
   runCommand,
-  sleep,
   startHost,
 } from "../support/deployment.mjs";
 
 const usesOtherDomain = process.argv.includes("--other-domain");
 
 await runCase(async () => {
-  const guide = fs.readFileSync(`${checkout}/docs/operations.md`, "utf8");
+  const guide = fs.readFileSync(`${CHECKOUT}/docs/operations.md`, "utf8");
   let [, commands] = /## Replace a ledger machine under another name[^]*?```sh\n([^]*?)```/.exec(
     guide,
   );
@@ -40,7 +37,7 @@ await runCase(async () => {
   const procedure = await Promise.race([printCommand(commands), sleep(45_000).then(() => ({}))]);
   const read = await printCommand("leasehold status; leasehold get wallet/ann --timeout 10s");
   return {
-    isPassed: procedure.status === 0 && read.status === 0,
+    hasPassed: procedure.status === 0 && read.status === 0,
     message: `the procedure ${procedure.status === 0 ? "completed" : "did not complete in 45 s"}, and the ledger is ${read.status === 0 ? "up" : "down"}`,
   };
 });

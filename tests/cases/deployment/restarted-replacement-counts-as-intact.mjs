@@ -3,18 +3,13 @@
 // The voters must refuse to continue the chain, or the next match gets number 1 again (OPS-26, LED-9).
 // --control restarts no replacement.
 import { randomBytes } from "node:crypto";
+import { Transaction, connect, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
 import {
   GAME,
-  Transaction,
-  connect,
   createDeployment,
-  isControl,
   printCommand,
   readJson,
-  runCase,
   runCommand,
-  sleep,
-  waitUntil,
 } from "../support/deployment.mjs";
 
 const getStatePath = (voters) => `hosts/ledger-${voters}.example.net/state/leasehold`;
@@ -41,10 +36,15 @@ await runCase(async () => {
     rm -r ${getStatePath("[12]")}/*
     ssh root@ledger-3.example.net tc qdisc add dev eth0 root tbf rate 100mbit burst 128k latency 50ms
     deployment/manage install ledger-{1..5}`);
-  await waitUntil("ledger-1 has a part of the log", async () => {
-    const byteCount = await runCommand(`cat ${getStatePath(1)}/*/*.log | wc -c`);
-    return Number(byteCount) > 500_000;
-  });
+  await waitUntil(
+    "ledger-1 has a part of the log",
+    30_000,
+    async () => {
+      const byteCount = await runCommand(`cat ${getStatePath(1)}/*/*.log | wc -c`);
+      return Number(byteCount) > 500_000;
+    },
+    { intervalMs: 200 },
+  );
   await runCommand(`deployment/manage kill ledger-3 && rm -r ${getStatePath(3)}/*`);
   await printCommand(`du -s ${getStatePath("?")}`);
   await runCommand(`deployment/manage install ledger-3 ${isControl ? "" : "ledger-1"}`);
@@ -53,10 +53,10 @@ await runCase(async () => {
   const { status } = await printCommand(
     `leasehold put --integer wallet/eve 1 --timeout 15s ${GAME}`,
   );
-  if (status !== 0) return { isPassed: true, message: "the voters refuse to continue the chain" };
+  if (status !== 0) return { hasPassed: true, message: "the voters refuse to continue the chain" };
   const second = await readJson(`leasehold delegate wallet/bob --name match/bob ${GAME}`);
   return {
-    isPassed: false,
+    hasPassed: false,
     message: `the chain continued without committed blocks: match/ann was delegation ${first.number}, and match/bob is ${second.number}`,
   };
 });

@@ -1,13 +1,12 @@
 // `manage stop` must stop the nodes after a host that is off, and report the failure. It must not stop the
 // ledger while an executor that it could not reach over SSH still runs, because that one needs it to hand back.
 // --control leaves every host reachable.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   ALL_NODES,
   createDeployment,
   destroyHost,
-  isControl,
   printCommand,
-  runCase,
   runCommand,
   tryCommand,
 } from "../support/deployment.mjs";
@@ -33,5 +32,5 @@ await runCase(async () => {
   if ((status === 0) !== isControl) violations.push(`it exited with ${status}`);
   const runningCount = await countProcesses("(ledger|executor)");
   if (runningCount > 0) violations.push(`${runningCount} processes still run`);
-  return { isPassed: violations.length === 0, message: violations.join("; ") || "all stopped" };
+  return { hasPassed: violations.length === 0, message: violations.join("; ") || "all stopped" };
 });

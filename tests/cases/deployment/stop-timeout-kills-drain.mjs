@@ -3,16 +3,10 @@
 // follows SIGTERM after 5 s instead. With --control the outage ends before that timeout.
 import fs from "node:fs";
 import { createDeployment } from "../support/init.mjs";
-import {
-  Cluster,
-  connect,
-  runMain,
-  sleep,
-  Transaction,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   createDeployment();
   const nodeDirectory = "deployment/nodes/executor-a";
   const unitName = fs.readdirSync(nodeDirectory).find((name) => name.endsWith(".service"));
@@ -20,9 +14,9 @@ await runMain(async (isControl) => {
     fs.readFileSync(`${nodeDirectory}/${unitName}`, "utf8"),
   );
 
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const match = await client.delegate("match", { keys: ["score"], checkpointIntervalMs: 600_000 });
   await match.apply(new Transaction().add("score", 1));
   match.close();
@@ -32,7 +26,12 @@ await runMain(async (isControl) => {
   await sleep(5000);
   if (!isControl && stopTimeout !== "infinity") await cluster.stopNode(executor, "SIGKILL");
   await cluster.startNodes(cluster.voters);
-  await waitUntil("the match's end", 90_000, async () => (await client.getDelegation("match")).end);
+  await waitUntil(
+    "the match's end",
+    90_000,
+    async () => (await client.getDelegation("match")).end,
+    { retriesErrors: true },
+  );
   const score = (await client.read(["score"])).getInteger("score");
   return {
     hasPassed: score === 1n,

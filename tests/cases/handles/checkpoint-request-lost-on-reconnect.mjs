@@ -2,18 +2,20 @@
 // `bufferBytes`, so a checkpoint must follow, and it must accept transactions again. The same holds for an
 // explicit `requestCheckpoint`. With --control the connection is not broken.
 import {
-  createNetwork,
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createNetwork } from "../support/network.mjs";
 
-await runCase([], async ({ cluster, createClient }) => {
-  const { executor, createSocket } = await createNetwork(cluster);
-  const server = await createClient({ createSocket });
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const { executor, createSocket } = await createNetwork(cluster.profilePath);
+  const server = await cluster.connect({ createSocket });
   const terms = { checkpointIntervalMs: 60_000, bufferBytes: 64 * 1024 };
   const full = await server.delegate("full", { ...terms, keys: ["board/1"] });
   const explicit = await server.delegate("explicit", { ...terms, keys: ["board/2"] });
@@ -33,8 +35,8 @@ await runCase([], async ({ cluster, createClient }) => {
     await settle(committed, 100),
   ];
   const [applyText, commitText] = results.map(describeResult);
-  return [
-    applyText === "ok" && commitText === "ok",
-    `after 20 s, apply on the full handle: ${applyText}; the requested checkpoint: ${commitText}`,
-  ];
+  return {
+    hasPassed: applyText === "ok" && commitText === "ok",
+    message: `after 20 s, apply on the full handle: ${applyText}; the requested checkpoint: ${commitText}`,
+  };
 });

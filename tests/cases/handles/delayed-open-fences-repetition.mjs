@@ -4,10 +4,13 @@
 import { once } from "node:events";
 import net from "node:net";
 import { resolve } from "node:path";
-import { Transaction, connect, isControl, runCase, sleep } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const { loadProfile } = await import(resolve("clients/typescript/dist/node.js"));
-await runCase(1, async (cluster, owner) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const owner = await cluster.connect();
   (await owner.delegate("match", { keys: ["score"] })).close();
   const { address } = cluster.executors[0];
   const delayed = [];
@@ -26,8 +29,8 @@ await runCase(1, async (cluster, owner) => {
     outbound.on("data", (chunk) => inbound.write(chunk));
   });
   await once(proxy.listen(0, "127.0.0.1"), "listening");
-  const { createSocket } = await loadProfile(cluster.profile);
-  const client = await connect(cluster.profile, {
+  const { createSocket } = await loadProfile(cluster.profilePath);
+  const client = await cluster.connect({
     timeoutMs: Number(process.env.TIMEOUT_MS ?? 3000),
     createSocket: (url) => createSocket(url.replace(address, `127.0.0.1:${proxy.address().port}`)),
   });
@@ -54,5 +57,8 @@ await runCase(1, async (cluster, owner) => {
     () => "applied",
     (error) => error.code,
   );
-  return [result === "applied", `the repetition's next transaction is ${result}`];
+  return {
+    hasPassed: result === "applied",
+    message: `the repetition's next transaction is ${result}`,
+  };
 });

@@ -1,12 +1,15 @@
 // P1: a rollback goes to exactly the last committed checkpoint. A late fee makes the second transaction of a
 // replay fail. The rollback's state then has the first one, which is uncommitted, and a second crash removes it.
 // --control uses autoResume instead of replay.
-import { Transaction, isControl, runCase, withTimeout } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { isReverted, startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 repeatUntilTriggered();
-await runCase(3, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 3 });
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet", 100).add("pool", 50).add("score", 1));
   const game = await client.delegate("match", {
     keys: ["pool", "score"],
@@ -33,15 +36,15 @@ await runCase(3, async (cluster, client) => {
     (it) => it,
   );
   if (!(await isReverted(second))) reportMissedTrigger("the checkpoint preceded the kill");
-  if (!error) return [true, "the replay committed"];
+  if (!error) return { hasPassed: true, message: "the replay committed" };
   const keptScore = error.state.getInteger("score");
   const ledgerScore = (await client.read(["score"])).getInteger("score");
   cluster.signalNode(await findExecutor(), "SIGKILL");
   game.revoke().catch(() => {});
   const outcome = await withTimeout(firstOutcome, 30000);
   const finalScore = (await client.read(["score"])).getInteger("score");
-  return [
-    keptScore === ledgerScore,
-    `${error.code} kept score=${keptScore}, and the ledger had ${ledgerScore}; after a second crash it has ${finalScore}, and the first transaction is ${String(outcome)}`,
-  ];
+  return {
+    hasPassed: keptScore === ledgerScore,
+    message: `${error.code} kept score=${keptScore}, and the ledger had ${ledgerScore}; after a second crash it has ${finalScore}, and the first transaction is ${String(outcome)}`,
+  };
 });

@@ -3,21 +3,27 @@
 // A must get `displaced`, and none of its later transactions may apply.
 // With --control, B commits one transaction first, which is what makes the ledger record the fence.
 import {
-  createNetwork,
+  Transaction,
   describeResult,
   isControl,
-  recordEvents,
   runCase,
   settle,
   sleep,
-  Transaction,
   waitUntil,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { recordEvents } from "../support/delegations.mjs";
+import { createNetwork } from "../support/network.mjs";
 
-await runCase([], async ({ cluster, client, createClient }) => {
-  const [networkA, networkB] = [await createNetwork(cluster), await createNetwork(cluster)];
-  const serverA = await createClient({ createSocket: networkA.createSocket });
-  const serverB = await createClient({ createSocket: networkB.createSocket });
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
+  const [networkA, networkB] = [
+    await createNetwork(cluster.profilePath),
+    await createNetwork(cluster.profilePath),
+  ];
+  const serverA = await cluster.connect({ createSocket: networkA.createSocket });
+  const serverB = await cluster.connect({ createSocket: networkB.createSocket });
   const oldHolder = await serverA.delegate("match", {
     keys: ["board"],
     executor: "executor-1",
@@ -45,7 +51,7 @@ await runCase([], async ({ cluster, client, createClient }) => {
 
   cluster.signalNode("executor-1", "SIGKILL");
   networkB.executor.setPartitioned(true);
-  await waitUntil("the revert", () => events.some(({ type }) => type === "ended"));
+  await waitUntil("the revert", 40_000, () => events.some(({ type }) => type === "ended"));
   for (const route of [networkA.ledger, networkA.executor]) {
     route.setPartitioned(false);
     route.resetConnections();
@@ -63,8 +69,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   console.log(
     `the new holder's transaction: ${describeResult(newResult)}; the ledger has "${board}"`,
   );
-  return [
-    Boolean(staleResult.error) && board !== "fenced holder",
-    `the fenced holder's finish: ${describeResult(staleResult)}`,
-  ];
+  return {
+    hasPassed: Boolean(staleResult.error) && board !== "fenced holder",
+    message: `the fenced holder's finish: ${describeResult(staleResult)}`,
+  };
 });

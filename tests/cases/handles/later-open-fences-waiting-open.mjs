@@ -1,16 +1,19 @@
 // Two servers attach to one slot 100 ms apart. Both opens must complete, and the first holder then gets `displaced`.
 // With --control, the second attaches only after the first has completed.
 import {
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ client, createClient }) => {
-  const [serverA, serverB] = [await createClient(), await createClient()];
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
+  const [serverA, serverB] = [await cluster.connect(), await cluster.connect()];
   const failures = [];
   for (let index = 0; index < 8; index++) {
     const name = `match-${index}`;
@@ -26,5 +29,8 @@ await runCase([], async ({ client, createClient }) => {
     if (writes.filter(({ error }) => error?.code === "displaced").length !== 1)
       failures.push(`the holders' transactions: ${writes.map(describeResult)}`);
   }
-  return [failures.length === 0, failures.join("; ") || "each open completed"];
+  return {
+    hasPassed: failures.length === 0,
+    message: failures.join("; ") || "each open completed",
+  };
 });

@@ -1,23 +1,20 @@
 // A burst of `delegate` calls times out with `OutcomeUnknownError`. Every second one cannot pay its
 // fee, and has no effect. `resolveTransaction` must tell the two kinds apart.
 // With --control the burst is below 64 calls, so the SDK sends no batch.
-import {
-  createNetwork,
-  isControl,
-  runCase,
-  settle,
-  sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase, settle, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createNetwork } from "../support/network.mjs";
 
 const CALL_COUNT = isControl ? 20 : 80;
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const funding = new Transaction();
   for (let index = 0; index < CALL_COUNT; index += 2) funding.add(`wallet/${index}`, 1);
   await client.write(funding);
-  const { ledger, createSocket } = await createNetwork(cluster);
-  const server = await createClient({ createSocket, timeoutMs: 4000 });
+  const { ledger, createSocket } = await createNetwork(cluster.profilePath);
+  const server = await cluster.connect({ createSocket, timeoutMs: 4000 });
   await server.write(new Transaction().put("warm-up", "1"));
   ledger.dropsResponses = true;
   const results = await Promise.all(
@@ -45,8 +42,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
         console.log(`match/${index}: fee paid ${hasPaid}, receipt ${JSON.stringify(receipt)}`);
     }),
   );
-  return [
-    wrongCount === 0,
-    `${wrongCount} of ${CALL_COUNT} results of resolveTransaction disagree with the ledger`,
-  ];
+  return {
+    hasPassed: wrongCount === 0,
+    message: `${wrongCount} of ${CALL_COUNT} results of resolveTransaction disagree with the ledger`,
+  };
 });

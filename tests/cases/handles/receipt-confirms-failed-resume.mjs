@@ -1,17 +1,15 @@
 // A `resume` and an `extend` time out with `OutcomeUnknownError`. Their match has finished, so the
 // ledger refuses both. `resolveTransaction` must not report that they took effect.
 // With --control the refused request is a write.
-import {
-  createNetwork,
-  isControl,
-  runCase,
-  settle,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase, settle } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createNetwork } from "../support/network.mjs";
 
-await runCase([], async ({ cluster, client, createClient }) => {
-  const { ledger, createSocket } = await createNetwork(cluster);
-  const server = await createClient({ createSocket, timeoutMs: 3000 });
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
+  const { ledger, createSocket } = await createNetwork(cluster.profilePath);
+  const server = await cluster.connect({ createSocket, timeoutMs: 3000 });
   const game = await server.delegate("match", { keys: ["board"] });
   await game.finish();
   const requests = isControl
@@ -31,8 +29,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
     console.log(`${name}: ${JSON.stringify(receipt)}`);
     if (receipt?.result.type === "ok") confirmedNames.push(name);
   }
-  return [
-    confirmedNames.length === 0,
-    `refused requests with a successful receipt: ${confirmedNames.join(", ") || "none"}`,
-  ];
+  return {
+    hasPassed: confirmedNames.length === 0,
+    message: `refused requests with a successful receipt: ${confirmedNames.join(", ") || "none"}`,
+  };
 });

@@ -1,19 +1,16 @@
 // A server plays a match with `replay`, and its executor dies before the first checkpoint. Another
 // client repeats the same `delegate` on a second slot, and times out after 3 s. The server must still
 // resume, replay and commit. With --control the other client calls `attach` instead.
-import {
-  describeResult,
-  isControl,
-  runCase,
-  settle,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { Transaction, describeResult, isControl, runCase, settle } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 5;
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/ann", 100));
-  const other = await createClient({ timeoutMs: 3000 });
+  const other = await cluster.connect({ timeoutMs: 3000 });
   const matches = await Promise.all(
     Array.from({ length: MATCH_COUNT }, async (_, index) => {
       const [name, board, pool] = ["", "/board", "/pool"].map((end) => `match/${index}${end}`);
@@ -45,5 +42,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
     }),
   );
   const lostCount = results.filter(({ value }) => !value).length;
-  return [lostCount === 0, `${lostCount} of ${MATCH_COUNT} replaying matches lost their move`];
+  return {
+    hasPassed: lostCount === 0,
+    message: `${lostCount} of ${MATCH_COUNT} replaying matches lost their move`,
+  };
 });

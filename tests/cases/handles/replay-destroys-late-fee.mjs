@@ -2,14 +2,15 @@
 // The replay must restore the state that the application saw, or report a rollback.
 // With --control the executor is not killed.
 import {
+  Transaction,
   describeResult,
   isControl,
-  recordEvents,
   runCase,
   settle,
-  Transaction,
   waitUntil,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { recordEvents } from "../support/delegations.mjs";
 import { isReverted, startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
@@ -26,7 +27,9 @@ const PAYOUTS = {
 };
 
 repeatUntilTriggered();
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const matches = await Promise.all(
     Object.entries(PAYOUTS).map(async ([name, createPayout]) => {
       const keys = ["pool", "prize", "wallet"].map((key) => `${name}/${key}`);
@@ -52,6 +55,7 @@ await runCase([], async ({ cluster, client }) => {
   for (const { name, keys, game, payout, events } of matches) {
     await waitUntil(
       "the successor",
+      40_000,
       () => isControl || events.some(({ type }) => type === "opened"),
     );
     game.acknowledgeRollback();
@@ -67,8 +71,8 @@ await runCase([], async ({ cluster, client }) => {
     );
     console.log(keys.map((key) => `${key}=${records.getInteger(key)}`).join(", "));
   }
-  return [
-    totals.every((total) => total === 150n),
-    `the totals are ${totals.join(" and ")}, expected 150 each`,
-  ];
+  return {
+    hasPassed: totals.every((total) => total === 150n),
+    message: `the totals are ${totals.join(" and ")}, expected 150 each`,
+  };
 });

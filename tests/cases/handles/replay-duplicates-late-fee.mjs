@@ -1,18 +1,16 @@
 // A transaction initializes the pool, `addKeys` pays a fee into it, and a guarded transaction pays the pool
 // out. Then the executor dies. The fee must not be both refunded and paid out.
 // With --control the executor is not killed.
-import {
-  isControl,
-  recordEvents,
-  runCase,
-  Transaction,
-  waitUntil,
-} from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { recordEvents } from "../support/delegations.mjs";
 import { isReverted, startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 repeatUntilTriggered();
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const keys = ["pool", "prize", "wallet/cy"];
   await client.write(new Transaction().put("pool", "none").add("wallet/cy", 100));
   const game = await client.delegate("match", {
@@ -35,7 +33,7 @@ await runCase([], async ({ cluster, client }) => {
   );
   if (!isControl) {
     cluster.signalNode("executor-1", "SIGKILL");
-    await waitUntil("the successor", () => events.some(({ type }) => type === "opened"));
+    await waitUntil("the successor", 40_000, () => events.some(({ type }) => type === "opened"));
   }
   game.acknowledgeRollback();
   await game.finish();
@@ -46,8 +44,8 @@ await runCase([], async ({ cluster, client }) => {
     (records.getText(key) === "none" ? 0n : records.getInteger(key)) + records.getHeldCredit(key);
   const total = keys.reduce((sum, key) => sum + getBalance(key), 0n);
   console.log(`events: ${events.map(({ type }) => type).join(", ")}`);
-  return [
-    total === 100n,
-    `the total is ${total}, expected 100 (${keys.map((key) => `${key}=${getBalance(key)}`).join(", ")})`,
-  ];
+  return {
+    hasPassed: total === 100n,
+    message: `the total is ${total}, expected 100 (${keys.map((key) => `${key}=${getBalance(key)}`).join(", ")})`,
+  };
 });

@@ -1,10 +1,12 @@
 // docs/command-line.md: the message of `stale_delegation` names the delegation's successor.
 // Trigger: the commands `revoke` and `extend`. --control uses `apply`.
-import { isControl, runCase, runCommand } from "../support/dev-cluster.mjs";
+import { createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("stale_delegation names the successor", [], async ({ cluster }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const runOrThrow = async (...commandArguments) => {
-    const output = await runCommand(cluster, commandArguments);
+    const output = await cluster.runJsonCommand("client", ...commandArguments);
     if (output.error) throw new Error(`${commandArguments[0]}: ${output.error.message}`);
   };
   // A new ledger numbers its delegations from 1.
@@ -16,12 +18,12 @@ await runCase("stale_delegation names the successor", [], async ({ cluster }) =>
     : ["extend", "revoke"].map((name) => [name, 1]);
   const violations = [];
   for (const command of commands) {
-    const { error } = await runCommand(cluster, command);
+    const { error } = await cluster.runJsonCommand("client", ...command);
     console.log(command[0], error);
     if (error?.code === "stale_delegation" && !/\b2\b/.test(error.message))
       violations.push(`${command[0]} does not name the successor 2: ${error.message}`);
     else if (error?.code !== "stale_delegation")
       throw new Error(`${command[0]}: expected stale_delegation, got ${error?.code}`);
   }
-  return violations;
+  return createVerdict(violations, "stale_delegation names the successor");
 });

@@ -3,12 +3,14 @@
 // own updates pass, but not their acknowledgement. The handle takes them for another writer's, and rolls back.
 // With --control, the writer is not subscribed.
 import { createNetwork } from "../support/network.mjs";
-import { Transaction, connect, isControl, runCase, sleep } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("every transaction committed", ["--executors", "2"], async ({ cluster }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 2 });
   // It only exposes the sockets, and drops nothing.
   const network = await createNetwork(cluster.profilePath);
-  const client = await connect(cluster.profilePath, { createSocket: network.createSocket });
+  const client = await cluster.connect({ createSocket: network.createSocket });
   const game = await client.delegate("match", {
     keys: ["board"],
     replay: true,
@@ -45,5 +47,8 @@ await runCase("every transaction committed", ["--executors", "2"], async ({ clus
   const codes = await Promise.all(outcomes);
   client.close();
   const lostCount = codes.filter((code) => code !== "committed").length;
-  return lostCount ? [`${lostCount} of ${codes.length} transactions ended as ${codes[0]}`] : [];
+  return createVerdict(
+    lostCount ? [`${lostCount} of ${codes.length} transactions ended as ${codes[0]}`] : [],
+    "every transaction committed",
+  );
 });

@@ -2,19 +2,22 @@
 // match. After every transaction signed during the call has expired, the network recovers. The successor must stay active.
 // With --control, the handle makes no call.
 import {
-  createNetwork,
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createNetwork } from "../support/network.mjs";
 
-await runCase([], async ({ cluster, client, createClient }) => {
-  const { ledger, createSocket } = await createNetwork(cluster);
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
+  const { ledger, createSocket } = await createNetwork(cluster.profilePath);
   const game = await (
-    await createClient({ createSocket, timeoutMs: 4000 })
+    await cluster.connect({ createSocket, timeoutMs: 4000 })
   ).delegate("match", { keys: ["board"] });
   ledger.setPartitioned(true);
   if (!isControl) console.log(`revoke: ${describeResult(await settle(game.revoke(), 20_000))}`);
@@ -29,8 +32,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   ledger.resetConnections();
   await sleep(10_000);
   const { assignment, end } = await client.getDelegation("match");
-  return [
-    !end,
-    `successor ${assignment.number}, started 65 s after the call returned, is ${end?.reason ?? "active"}`,
-  ];
+  return {
+    hasPassed: !end,
+    message: `successor ${assignment.number}, started 65 s after the call returned, is ${end?.reason ?? "active"}`,
+  };
 });

@@ -1,23 +1,14 @@
 // "healthy" in docs/guarantees.md. An executor that reaches four followers but not the leader serves
 // and commits. After a restart it registers no lease, so nothing expires early. `--control` cuts a follower instead.
 import { execFileSync } from "node:child_process";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  enterNamespace,
-  runMain,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-enterNamespace();
-
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
   const [executor] = cluster.executors;
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["score"] });
   const leader = await cluster.findLeader();
   let port;
@@ -33,16 +24,14 @@ await runMain(async (isControl) => {
   ).committed;
 
   await cluster.stopNode(executor, "SIGKILL");
-  cluster.spawnNode(executor);
+  cluster.startNode(executor);
   const startTime = Date.now();
   await client.waitUntilWritable(["score"]);
   const writableMs = Date.now() - startTime;
-  const lease = await waitUntil(
-    "a lease",
-    30000,
-    () => cluster.getMetric(executor, "lease"),
-    500,
-  ).catch(() => null);
+  const lease = await waitUntil("a lease", 30000, () => cluster.getMetric(executor, "lease"), {
+    intervalMs: 500,
+    retriesErrors: true,
+  }).catch(() => null);
   return {
     hasPassed: lease !== null,
     message: `the records were writable after ${writableMs} ms; the restarted executor's lease, within 30 s: ${lease}`,

@@ -5,29 +5,30 @@
 // the load starts; it then stays with the slow one in about half of the runs.
 import { randomBytes } from "node:crypto";
 import {
-  Cluster,
   Transaction,
-  limitMarkedPackets,
+  isControl,
   log,
   pollUntil,
   runCase,
   runShell,
   sleep,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { limitMarkedPackets, setRules } from "../support/firewall.mjs";
 import { listReverts, startMatch } from "../support/firewall-matches.mjs";
 
 const HEALS_EARLY = process.argv.includes("--early-heal");
 
 async function runAttempt(isControl) {
-  const cluster = await Cluster.create();
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const leader = await cluster.waitForLeader();
   const [source, ...others] = cluster.voters.filter((node) => node !== leader);
   const slowNode = isControl ? others[0] : source;
   const match = await startMatch(client, "match", ["counter"], 100);
   const cutExecutor = (nodes) =>
-    cluster.setRules([
+    setRules([
       `meta skgid ${cluster.executors[0].groupId} tcp dport { ${nodes.map((node) => node.clientPort)} } drop`,
       `tcp dport ${slowNode.peerPort} meta priority set 1:1`,
     ]);
@@ -81,7 +82,7 @@ async function runAttempt(isControl) {
 }
 
 // One pause of 800 ms between two blocks of the feed makes the executor leave that follower, so the case repeats.
-await runCase(async (isControl) => {
+await runCase(async () => {
   let result = await runAttempt(isControl);
   for (let attemptCount = 1; attemptCount < 4 && result.hasPassed; attemptCount += 1)
     result = await runAttempt(isControl);

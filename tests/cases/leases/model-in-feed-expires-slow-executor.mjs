@@ -2,18 +2,10 @@
 // One executor has such a link, and one tiny match. Another executor publishes a checkpoint model, which the
 // ledger puts whole into one block of the slow executor's feed. `--control` turns the other's models off.
 import { execFileSync } from "node:child_process";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  enterNamespace,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
-enterNamespace();
 const LINK_KBIT_PER_S = Number(process.env.LINK_KBIT_PER_S ?? 128);
 const RECORD_KINDS = Number(process.env.RECORD_KINDS ?? 24);
 const PROXY_HOST = "127.0.0.9";
@@ -72,14 +64,14 @@ function encodeUnit(key, unit) {
   });
 }
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   limitLink();
-  const cluster = await Cluster.create(2);
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const [fast, slow] = cluster.executors;
   editToml(fast.config, (config) => (config.checkpoint_models = !isControl));
-  await cluster.addLedgerProxies(slow, PROXY_HOST);
+  await addLedgerProxies(slow, PROXY_HOST);
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
 
   const quiet = await client.delegate("quiet", { keys: ["score"], executor: slow.name });
   let [commitCount, rollbackCount] = [0, 0];
@@ -112,7 +104,10 @@ await runMain(async (isControl) => {
   }, 250);
   const modelBytes = isControl
     ? await sleep(15000).then(() => 0)
-    : await waitUntil("a model", 90000, () => cluster.getMetric(fast, "model_bytes"), 500);
+    : await waitUntil("a model", 90000, () => cluster.getMetric(fast, "model_bytes"), {
+        intervalMs: 500,
+        retriesErrors: true,
+      });
   clearInterval(ticker);
   await sleep(25000);
 

@@ -1,13 +1,15 @@
 // P5: after three short ledger outages, a firewall forgets the executor's idle connections to the followers,
 // and the leader is killed. New connections to all followers work, so the election must revert nothing.
 // `--control` omits the outages.
-import { Cluster, log, pollUntil, runCase, runShell, sleep } from "../support/firewall-cluster.mjs";
+import { isControl, log, pollUntil, runCase, runShell, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
 import { listReverts, startMatch } from "../support/firewall-matches.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll();
-  const match = await startMatch(await cluster.connectClient(), "match", ["counter"], 100);
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes();
+  const match = await startMatch(await cluster.connect(), "match", ["counter"], 100);
   for (let count = isControl ? 0 : 3; count > 0; count -= 1) {
     cluster.voters.forEach((node) => node.child.kill("SIGSTOP"));
     await sleep(7000);
@@ -21,7 +23,7 @@ await runCase(async (isControl) => {
   const sourcePorts = runShell(`ss -Htn state established '( ${filter} )'`)
     .split("\n")
     .map((line) => /:(\d+)/.exec(line)[1]);
-  cluster.setRules([
+  setRules([
     `tcp sport { ${sourcePorts} } tcp dport { ${followers.map((node) => node.clientPort)} } drop`,
   ]);
   await sleep(3000);

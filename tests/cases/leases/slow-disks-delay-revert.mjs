@@ -3,18 +3,12 @@
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const syncMs = isControl ? "100" : (process.env.SYNC_MS ?? "1100");
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const library = `${cluster.directory}/disk-faults.so`;
   execFileSync("cc", [
     "-shared",
@@ -29,9 +23,9 @@ await runMain(async (isControl) => {
     DISK_FAULT_DIRECTORY: cluster.directory,
     DISK_DELAY_MS: syncMs,
   };
-  cluster.voters.forEach((node) => (node.spawnOptions = { env }));
+  cluster.voters.forEach((node) => (node.environment = env));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["score"] });
   setInterval(() => game.apply(new Transaction().add("score", 1)), 200);
   fs.writeFileSync(`${cluster.directory}/delay`, "");
@@ -41,9 +35,9 @@ await runMain(async (isControl) => {
   const [startHeight, leader] = [await client.getHeight(), await cluster.findLeader()];
   await cluster.stopNode(cluster.executors[0], "SIGKILL");
   const startTime = Date.now();
-  await waitUntil("the end", 90000, async () => (await client.getDelegation("match")).end).catch(
-    () => {},
-  );
+  await waitUntil("the end", 90000, async () => (await client.getDelegation("match")).end, {
+    retriesErrors: true,
+  }).catch(() => {});
   const seconds = (Date.now() - startTime) / 1000;
   return {
     hasPassed: seconds <= 15,

@@ -4,31 +4,31 @@
 // `--control` omits the cut, and puts the same limit on the executor's own link to the leader too.
 import { randomBytes } from "node:crypto";
 import {
-  Cluster,
-  Link,
   Transaction,
   getOption,
-  limitMarkedPackets,
+  isControl,
   log,
   pollUntil,
   runCase,
   sleep,
-  startProxy,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
+import { limitMarkedPackets, setRules } from "../support/firewall.mjs";
+import { SharedLink, startSharedProxy } from "../support/proxies.mjs";
 import { listReverts, startMatch } from "../support/firewall-matches.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const links = [];
   for (const source of cluster.voters) {
     for (const target of cluster.voters.filter((node) => node !== source)) {
-      links.push({ target, link: new Link() });
-      const port = await startProxy(target.peerPort, links.at(-1).link);
-      cluster.editConfig(source, `"127.0.0.1:${target.peerPort}"`, `"127.0.0.1:${port}"`);
+      links.push({ target, link: new SharedLink() });
+      const port = await startSharedProxy(target.peerPort, links.at(-1).link);
+      replaceInFile(source.config, `"127.0.0.1:${target.peerPort}"`, `"127.0.0.1:${port}"`);
     }
   }
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const leader = await cluster.waitForLeader();
   const smallMatch = await startMatch(client, "small", ["counter"], 100);
   const keys = Array.from({ length: 7 }, (_, index) => `map/${index}`);
@@ -43,7 +43,7 @@ await runCase(async (isControl) => {
       )
     ).committed;
   const executorAction = isControl ? "meta priority set 1:1" : "drop";
-  cluster.setRules([
+  setRules([
     `meta skgid ${cluster.executors[0].groupId} tcp dport ${leader.clientPort} ${executorAction}`,
   ]);
   await sleep(3000);

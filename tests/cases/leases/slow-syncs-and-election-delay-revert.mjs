@@ -5,15 +5,8 @@ import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
 import { fileURLToPath } from "node:url";
-import {
-  Cluster,
-  connect,
-  editToml,
-  enterNamespace,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
 let delayMs = 0;
 
@@ -37,11 +30,10 @@ async function startDelayProxy(address) {
   return `${host}:${server.address().port}`;
 }
 
-enterNamespace();
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const roundTripMs = isControl ? 0 : Number(process.env.ROUND_TRIP_MS ?? 0);
   const syncMs = isControl ? 0 : Number(process.env.SYNC_MS ?? 500);
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const library = `${cluster.directory}/disk-faults.so`;
   const source = fileURLToPath(new URL("../support/disk-faults.c", import.meta.url));
   execFileSync("cc", ["-shared", "-fPIC", "-o", library, source]);
@@ -51,10 +43,10 @@ await runMain(async (isControl) => {
   for (const node of cluster.voters) {
     editToml(node.config, (config) => (config.peers = peers));
     const faults = { DISK_FAULT_DIRECTORY: cluster.directory, DISK_DELAY_MS: `${syncMs}` };
-    node.spawnOptions = { env: { ...process.env, LD_PRELOAD: library, ...faults } };
+    node.environment = { ...process.env, LD_PRELOAD: library, ...faults };
   }
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   await client.delegate("match", { keys: ["score"], autoRevoke: false });
   delayMs = roundTripMs / 2;
   fs.writeFileSync(`${cluster.directory}/delay`, "");
@@ -75,7 +67,7 @@ await runMain(async (isControl) => {
   const startTime = Date.now();
   await cluster.stopNode(cluster.executors[0], "SIGKILL");
   await cluster.stopNode(leader, "SIGKILL");
-  await waitUntil("the revert", 45000, isReturned).catch(() => {});
+  await waitUntil("the revert", 45000, isReturned, { retriesErrors: true }).catch(() => {});
   const seconds = (Date.now() - startTime) / 1000;
   return {
     hasPassed: seconds <= 15,

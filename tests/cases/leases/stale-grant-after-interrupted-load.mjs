@@ -4,27 +4,28 @@
 // and the ledger refuses all of them. `--control` pauses the executor after the load instead.
 import { randomBytes } from "node:crypto";
 import {
-  Cluster,
   TIMEOUT,
   Transaction,
-  connect,
-  runMain,
+  isControl,
+  runCase,
   sleep,
   waitUntil,
   withTimeout,
-} from "../support/process-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
 const LINK_BYTES_PER_S = Number(process.env.LINK_BYTES_PER_S ?? 250000);
 const PAUSE_MS = Number(process.env.PAUSE_MS ?? 700);
 const STOP_SIGNAL = process.argv.includes("--kill") ? "SIGKILL" : "SIGTERM";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const [first, second] = cluster.executors;
-  const link = await cluster.addLedgerProxies(first);
+  const link = await addLedgerProxies(first);
   link.downBytesPerS = LINK_BYTES_PER_S;
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const keys = Array.from({ length: 8 }, (_, index) => `map/${index}`);
   await client.write(keys.reduce((it, key) => it.put(key, randomBytes(60000)), new Transaction()));
 
@@ -37,15 +38,21 @@ await runMain(async (isControl) => {
   const startBytes = link.downBytes;
   const opening = client.delegate("match", { keys: [...keys, "score"], ...options });
   if (isControl) await opening;
-  else await waitUntil("the load has begun", 10000, () => link.downBytes > startBytes + 8000, 1);
+  else
+    await waitUntil("the load has begun", 10000, () => link.downBytes > startBytes + 8000, {
+      intervalMs: 1,
+    });
   await cluster.pauseNode(first, PAUSE_MS);
   const game = await opening;
   const hasRoles = async (primary, standby) => {
     const info = await client.getDelegation(game.number);
     return info.executor === primary && info.standby === standby;
   };
-  await waitUntil("the failover, and a new standby", 30000, () =>
-    hasRoles(second.name, first.name),
+  await waitUntil(
+    "the failover, and a new standby",
+    30000,
+    () => hasRoles(second.name, first.name),
+    { retriesErrors: true },
   );
   await (
     await game.apply(new Transaction().add("score", 1))
@@ -53,7 +60,9 @@ await runMain(async (isControl) => {
   await sleep(3000);
 
   await cluster.stopNode(second, STOP_SIGNAL);
-  await waitUntil("the delegation has returned", 30000, () => hasRoles(first.name, null));
+  await waitUntil("the delegation has returned", 30000, () => hasRoles(first.name, null), {
+    retriesErrors: true,
+  });
   await cluster.startNodes([second]);
   const applied = await game.apply(new Transaction().add("score", 1));
   const finish = game.finish(new Transaction().add("score", 1), "done");

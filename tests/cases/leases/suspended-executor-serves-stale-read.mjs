@@ -1,27 +1,20 @@
 // `Delegation.read` "includes every transaction that was acknowledged before". An executor and one client are
 // cut from the ledger. The match reverts, is reassigned, and commits further transactions. The old executor,
 // past its self-fence, still answers that client's read, with rolled-back state. `--control` cuts nothing.
-import {
-  Cluster,
-  TIMEOUT,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  startProxy,
-  withTimeout,
-} from "../support/process-cluster.mjs";
+import { TIMEOUT, Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies, startProxy } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const [first] = cluster.executors;
-  const link = await cluster.addLedgerProxies(first);
+  const link = await addLedgerProxies(first);
   await cluster.startNodes();
   const addresses = await Promise.all(
     cluster.voters.map((voter) => startProxy(new URL(voter.http).host, link)),
   );
-  const owner = await connect(cluster.profile);
-  const reader = await connect(cluster.profile, {
+  const owner = await cluster.connect();
+  const reader = await cluster.connect({
     ledgerUrls: addresses.map((address) => `http://${address}`),
   });
   const game = await owner.delegate("match", {

@@ -3,12 +3,14 @@
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const syncMs = isControl ? "1" : (process.env.SYNC_MS ?? "1400");
   const roundTripMs = Number(process.env.ROUND_TRIP_MS ?? 1400);
-  const cluster = await Cluster.create(3);
+  const cluster = await Cluster.create({ executorCount: 3, genesis: {} });
   const library = `${cluster.directory}/disk-faults.so`;
   const source = fileURLToPath(new URL("../support/disk-faults.c", import.meta.url));
   execFileSync("cc", ["-shared", "-fPIC", "-o", library, source]);
@@ -18,10 +20,10 @@ await runMain(async (isControl) => {
     DISK_FAULT_DIRECTORY: cluster.directory,
     DISK_DELAY_MS: syncMs,
   };
-  cluster.voters.forEach((node) => (node.spawnOptions = { env }));
-  const links = await Promise.all(cluster.executors.map((it) => cluster.addLedgerProxies(it)));
+  cluster.voters.forEach((node) => (node.environment = env));
+  const links = await Promise.all(cluster.executors.map((it) => addLedgerProxies(it)));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   let rolledBackCount = 0;
   const names = cluster.executors.map(({ name }) => name);
   for (const name of names) {

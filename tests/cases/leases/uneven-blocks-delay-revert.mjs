@@ -2,23 +2,18 @@
 // more than the 3.5 s that the guarantees assume, so its records must be writable within 15 s.
 // With --control the disks pause at every block, which makes the ledger slower.
 import fs from "node:fs";
-import {
-  Cluster,
-  Transaction,
-  getOption,
-  runCase,
-  sleep,
-  waitUntil,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, getOption, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { enableDiskFaults } from "../support/disk-faults.mjs";
 
 const MAX_BLOCK_MS = 3500;
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  cluster.enableDiskFaults();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  enableDiskFaults(cluster);
   for (const node of cluster.voters) node.environment.DISK_DELAY_MS = "100";
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const match = await client.delegate("match", { keys: ["score"], autoRevoke: false });
   setInterval(() => match.apply(new Transaction().add("score", 1)).catch(() => {}), 200);
   const setFault = (name, isEnabled) =>

@@ -2,10 +2,12 @@
 // 1,000 connections of one host each send 128 KiB of `Open` requests whose token has a wrong signature.
 // Trigger: each request has its own frame. With --control, the same requests share one frame.
 import { generateKeyPairSync, sign } from "node:crypto";
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { Connection, encode, encodeOpen } from "../support/wire.mjs";
 
-await runCase("the match was neither paused for 3 s nor revoked", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const match = await owner.delegate("match", { keys: ["score"], executor: "executor-1" });
   let longestPauseMs = 0;
@@ -56,5 +58,8 @@ await runCase("the match was neither paused for 3 s nor revoked", async (cluster
   const { state, reason } = await cluster.getJson(`/v1/delegations/${match.assignment.origin}`);
   const summary = `the match is ${state} (${reason}), and a transaction waited ${longestPauseMs} ms for its answer`;
   console.log(summary);
-  return state !== "active" || longestPauseMs >= 3000 ? [summary] : [];
+  return createVerdict(
+    state !== "active" || longestPauseMs >= 3000 ? [summary] : [],
+    "the match was neither paused for 3 s nor revoked",
+  );
 });

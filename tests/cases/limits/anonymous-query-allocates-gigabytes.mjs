@@ -3,16 +3,19 @@
 // Trigger: the delegation has a key that no checkpoint covers yet. With --control, none is added.
 import {
   Transaction,
+  createVerdict,
   isControl,
   runCase,
   sleep,
   waitUntil,
-} from "../support/principal-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { Connection, encode, encodeList } from "../support/wire.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 repeatUntilTriggered();
-await runCase("the node's peak memory grew by less than 512 MiB", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const match = await owner.delegate("match", {
     keys: Array.from({ length: 1000 }, (_, index) => `unit/${index}/`.padEnd(256, "x")),
@@ -49,5 +52,8 @@ await runCase("the node's peak memory grew by less than 512 MiB", async (cluster
     reportMissedTrigger("the lease expired before the answers");
   const summary = `12 KB of anonymous queries took the node's peak resident memory from ${before} to ${after} MiB`;
   console.log(summary);
-  return after - before > 512 ? [summary] : [];
+  return createVerdict(
+    after - before > 512 ? [summary] : [],
+    "the node's peak memory grew by less than 512 MiB",
+  );
 });

@@ -1,11 +1,13 @@
 // P4: a dead executor's records are writable within 15 s, also under overload.
 // At a `max_state_bytes` of 512 MiB, five other principals each send one write that adds 1 to 1,024 own records of 65 kB.
 // An executor is then killed, and its match's owner writes a record of 8 bytes. --control keeps the default limit.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const PRINCIPAL_COUNT = Number(process.env.PRINCIPAL_COUNT ?? 5);
 
-await runCase("the record was writable within 15 s", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const arena = await cluster.createPrincipal("arena", "write:arena/");
   const shops = await Promise.all(
     Array.from({ length: PRINCIPAL_COUNT }, (_, index) =>
@@ -45,5 +47,5 @@ await runCase("the record was writable within 15 s", async (cluster) => {
   const elapsedMs = Date.now() - startTime;
   const summary = `the first write succeeded ${elapsedMs} ms after the kill, after the errors [${[...errorCodes]}]`;
   console.log(summary);
-  return elapsedMs > 15_000 ? [summary] : [];
+  return createVerdict(elapsedMs > 15_000 ? [summary] : [], "the record was writable within 15 s");
 });

@@ -4,19 +4,13 @@
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { join } from "node:path";
-import {
-  BINARY,
-  Cluster,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-} from "../support/process-cluster.mjs";
+import { BINARY, Transaction, connect, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   await client.delegate("first", { keys: ["arena/1"], executor: "executor-1" });
   const [seat, wallet] = ["shop/seat", "shop/wallet"].map((key) => key.padEnd(256, "x"));
   const transaction = new Transaction();
@@ -41,7 +35,7 @@ await runMain(async (isControl) => {
     profiles.push(join(cluster.directory, `${name}.toml`));
     fs.writeFileSync(
       profiles.at(-1),
-      fs.readFileSync(cluster.profile, "utf8").replace("client.key", `${name}.key`),
+      fs.readFileSync(cluster.profilePath, "utf8").replace("client.key", `${name}.key`),
     );
   }
   const resultCounts = {};
@@ -63,7 +57,7 @@ await runMain(async (isControl) => {
   await sleep(6000);
   const getJson = async (path) => (await fetch(`${cluster.voters[0].http}${path}`)).json();
   const [start, startHeight] = [Date.now(), (await getJson("/v1/status")).height];
-  await cluster.stopNode(cluster.findNode("executor-1"), "SIGKILL");
+  await cluster.stopNode(cluster.getNode("executor-1"), "SIGKILL");
   const isLocked = async () =>
     (await getJson("/v1/records?key=arena/1&min_height=0")).records?.[0].delegation !== null;
   while ((await isLocked()) && Date.now() - start < 90_000) await sleep(100);

@@ -2,31 +2,33 @@
 // connections, and new ones work. Every spectator must get updates again. `--control` resets the connections
 // instead of dropping their packets.
 import {
-  Cluster,
   getOption,
+  isControl,
   log,
   pollUntil,
   runCase,
   runShell,
   sleep,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
 import { startMatch } from "../support/host-faults.mjs";
 
 const [CLIENT_COUNT, HANDLES_PER_CLIENT] = [20, 25];
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  await cluster.startAll();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  await cluster.startNodes();
   const { clientPort } = cluster.executors[0];
   const listPeerPorts = () =>
     runShell(`ss -Htn state established sport = :${clientPort}`)
       .split("\n")
       .map((line) => line.trim().split(":").at(-1));
-  const match = await startMatch(await cluster.connectClient(), "match");
+  const match = await startMatch(await cluster.connect(), "match");
   const [token, ownerPorts] = [match.handle.issueObserverToken(), listPeerPorts()];
   const observers = [];
   for (let index = 0; index < CLIENT_COUNT; index++) {
-    const client = await cluster.connectClient({ key: undefined });
+    const client = await cluster.connect({ key: undefined });
     observers.push(
       ...(await Promise.all(
         Array.from({ length: HANDLES_PER_CLIENT }, () => client.join(token, { subscribe: true })),
@@ -39,7 +41,7 @@ await runCase(async (isControl) => {
   );
   const ports = listPeerPorts().filter((port) => !ownerPorts.includes(port));
   const verdict = isControl ? "tcp flags != rst reject with tcp reset" : "drop";
-  cluster.setRules([
+  setRules([
     `tcp sport { ${ports} } tcp dport ${clientPort} ${verdict}`,
     `tcp dport { ${ports} } tcp sport ${clientPort} ${verdict}`,
   ]);

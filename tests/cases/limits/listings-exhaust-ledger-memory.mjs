@@ -2,7 +2,8 @@
 // wallets to the end. The state is 26% of `max_state_bytes`, and each voter must stay below twice
 // that limit. `--control` leaves out the listings.
 import { randomBytes } from "node:crypto";
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const [LIMIT_MIB, RECORD_COUNT, WALLET_COUNT, ROUND_COUNT, ROUND_MS] = [384, 1600, 5000, 7, 9000];
 
@@ -20,9 +21,10 @@ async function countWallets(client) {
   return count;
 }
 
-await runCase("each voter stays below twice max_state_bytes", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   await cluster.runCommand("admin", "quota", "--chain", `${LIMIT_MIB}MiB`);
-  const client = await cluster.connect("client", { timeoutMs: 90_000 });
+  const client = await cluster.connect({ timeoutMs: 90_000 });
   await writeRecords(client, WALLET_COUNT, 1000, (it, index) => it.add(`wallet/${index}`, 1));
   const writeWorlds = (addOperation, batchSize) =>
     Promise.all(
@@ -44,7 +46,10 @@ await runCase("each voter stays below twice max_state_bytes", async (cluster) =>
     console.log(`round ${round}: peak MiB of the voters: ${listPeaks()}`);
   }
   const peakMib = Math.max(...listPeaks());
-  return peakMib > 2 * LIMIT_MIB
-    ? [`a voter uses ${peakMib} MiB at max_state_bytes = ${LIMIT_MIB} MiB`]
-    : [];
+  return createVerdict(
+    peakMib > 2 * LIMIT_MIB
+      ? [`a voter uses ${peakMib} MiB at max_state_bytes = ${LIMIT_MIB} MiB`]
+      : [],
+    "each voter stays below twice max_state_bytes",
+  );
 });

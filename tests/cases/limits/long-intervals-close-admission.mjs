@@ -2,23 +2,17 @@
 // On a chain of 200 writes/s, 900 matches each change 128 KiB once, and have a checkpoint interval of one hour.
 // The ledger is then idle. With --control, they change 1 KiB.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const isFullScale = process.argv.includes("--default-budget");
   const [matchCount, recordCount] = isFullScale ? [2000, 8] : [900, 2];
-  const cluster = await Cluster.create(2);
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   if (!isFullScale)
-    editToml(cluster.genesis, (genesis) => (genesis.parameters.budget.writes_per_s = 200));
+    editToml(cluster.genesisPath, (genesis) => (genesis.parameters.budget.writes_per_s = 200));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const listKeys = (index) =>
     Array.from({ length: recordCount }, (_, record) => `slow/${index}/${record}`);
   const matches = await Promise.all(
@@ -36,7 +30,7 @@ await runMain(async (isControl) => {
     await match.apply(transaction);
   }
   await sleep(5000);
-  const other = await connect(cluster.profile, { timeoutMs: 30_000 });
+  const other = await cluster.connect({ timeoutMs: 30_000 });
   const result = await other.delegate("game/1", { keys: ["game/1"] }).then(
     () => "success",
     (error) => `${error.code}: ${error.message}`,

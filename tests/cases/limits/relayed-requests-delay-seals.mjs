@@ -3,14 +3,15 @@
 // With --control, it sends them to the leader.
 import fs from "node:fs";
 import { join } from "node:path";
-import { Cluster, connect, editToml, runMain, sleep } from "../support/process-cluster.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 import { Signer } from "../support/signing.mjs";
 import { Connection, encode, encodeBytes, encodeList } from "../support/wire.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
-  await (await connect(cluster.profile)).delegate("match", { keys: ["arena/1"] });
+  await (await cluster.connect()).delegate("match", { keys: ["arena/1"] });
   const leader = await cluster.findLeader();
   const getHeight = async () => (await (await fetch(`${leader.http}/v1/status`)).json()).height;
   let chainId;

@@ -2,12 +2,14 @@
 // The `max_bytes` check of a growing put compares every key with every rule, which a turn's work does not count.
 // The token has 64 prefixes, and rates above the defaults. The delegation has 800 long keys.
 // Trigger: every second put grows its record by 1 byte. With --control the length is constant.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const PUT_COUNT = 30_000;
 const MAX_PAUSE_MS = 1000;
 
-await runCase(`the other match paused for less than ${MAX_PAUSE_MS} ms`, async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const arena = await cluster.createPrincipal("arena", "write:arena/");
   const poker = await cluster.createPrincipal("poker", "write:poker/");
   const options = { executor: "executor-1", autoRevoke: false };
@@ -30,7 +32,7 @@ await runCase(`the other match paused for less than ${MAX_PAUSE_MS} ms`, async (
   }));
   const limits = { maxBytes: 400_000, transactionsPerSecond: 1e6, bytesPerSecond: 1e8 };
   const player = await cluster
-    .connectWithoutKey()
+    .createClient({ key: undefined })
     .join(table.issueToken(1, { rules, ...limits }), { bufferBytes: Infinity });
   const puts = Array.from({ length: PUT_COUNT }, (_, index) =>
     player.apply(new Transaction().put("poker/chat", new Uint8Array(isControl ? 1 : index % 2))),
@@ -51,5 +53,8 @@ await runCase(`the other match paused for less than ${MAX_PAUSE_MS} ms`, async (
     throw new Error(`expected the puts to apply, got ${result}`);
   const summary = `${PUT_COUNT} puts (${result}) paused another match for ${longestPauseMs} ms`;
   console.log(summary);
-  return longestPauseMs < MAX_PAUSE_MS ? [] : [summary];
+  return createVerdict(
+    longestPauseMs < MAX_PAUSE_MS ? [] : [summary],
+    `the other match paused for less than ${MAX_PAUSE_MS} ms`,
+  );
 });

@@ -2,15 +2,16 @@
 // tenth of `max_state_bytes`, so each voter must stay below twice that limit. `--control` sends no patch.
 import { randomBytes } from "node:crypto";
 import * as fs from "node:fs";
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const LIMIT_MIB = 512;
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
   await cluster.runCommand("admin", "quota", "--chain", `${LIMIT_MIB}MiB`);
-  const client = await connect(cluster.profile, { timeoutMs: 90000 });
+  const client = await cluster.connect({ timeoutMs: 90000 });
   const matches = await Promise.all(
     Array.from({ length: 100 }, async (_, index) => {
       const keys = Array.from({ length: 8 }, (_, record) => `match/${index}/${record}`);

@@ -2,14 +2,15 @@
 // 8 records of 60 kB each 100 times, so the state stays below 2 MB. --control uses a limit of 512 MiB.
 import { randomBytes } from "node:crypto";
 import * as fs from "node:fs";
-import { Cluster, Transaction, connect, runMain } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const limitMib = isControl ? 512 : 64;
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
   await cluster.runCommand("admin", "quota", "--chain", `${limitMib}MiB`);
-  const client = await connect(cluster.profile, { timeoutMs: 90000 });
+  const client = await cluster.connect({ timeoutMs: 90000 });
   const writeRecords = async (writer) => {
     for (let round = 0; round < 100; round++) {
       const transaction = new Transaction();

@@ -1,10 +1,12 @@
 // The buffers of all of an executor's connections stay within 512 MiB.
 // Trigger: a player sends one transaction of 90,000 transfers, which its rule allows, while one connection
 // has 768 subscribed channels of an observer's token. With --control, it has one channel.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { Connection, encodeOpen } from "../support/wire.mjs";
 
-await runCase("the executor's peak memory grew by less than 1 GiB", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const bystander = await owner.delegate("bystander", { keys: ["score"], executor: "executor-1" });
   const match = await owner.delegate("match", { keys: ["wallet", "pool"], executor: "executor-1" });
@@ -21,7 +23,7 @@ await runCase("the executor's peak memory grew by less than 1 GiB", async (clust
     );
   }
   const player = await cluster
-    .connectWithoutKey()
+    .createClient({ key: undefined })
     .join(match.issueToken(1, { rules: [{ allow: "transfer", keys: ["wallet"], to: ["pool"] }] }));
   const transaction = new Transaction();
   for (let index = 0; index < 90_000; index++) transaction.transfer("wallet", "pool", 0);
@@ -41,5 +43,8 @@ await runCase("the executor's peak memory grew by less than 1 GiB", async (clust
   const after = cluster.getPeakMebibytes("executor-1");
   const summary = `the executor's peak resident memory went from ${before} to ${after} MiB, and another match paused for ${longestPauseMs} ms`;
   console.log(summary);
-  return after - before > 1024 ? [summary] : [];
+  return createVerdict(
+    after - before > 1024 ? [summary] : [],
+    "the executor's peak memory grew by less than 1 GiB",
+  );
 });

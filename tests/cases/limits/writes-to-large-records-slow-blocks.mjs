@@ -1,8 +1,10 @@
 // P4: records are writable within 15 s of their executor's failure, also under overload.
 // Trigger: another application's writes of 1.4 KB each add 1 to 64 records of 64 KiB. With --control, of 8 bytes.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the records were writable within 15 s", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const arena = await cluster.createPrincipal("arena", "write:arena/");
   const shop = await cluster.createPrincipal("shop", "write:shop/");
   const transaction = new Transaction();
@@ -47,5 +49,5 @@ await runCase("the records were writable within 15 s", async (cluster) => {
   isRunning = false;
   const summary = `the records stayed locked for ${lockedMs} ms after the kill, at ${Math.round(lockedMs / blockCount)} ms per block; a match on the other executor paused for up to ${longestPauseMs} ms`;
   console.log(summary);
-  return lockedMs > 15_000 ? [summary] : [];
+  return createVerdict(lockedMs > 15_000 ? [summary] : [], "the records were writable within 15 s");
 });

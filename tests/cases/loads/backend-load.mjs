@@ -5,9 +5,10 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { binary, connect, sleep, Transaction } from "../support/dev-cluster.mjs";
+import { BINARY, Transaction, connect, sleep } from "../support/case.mjs";
 
 const durationMs = 1000 * Number(process.argv[2] ?? 120);
+process.on("unhandledRejection", () => {});
 const directory = mkdtempSync(join(tmpdir(), "backend-")),
   profile = join(directory, "client.toml");
 const counts = {},
@@ -30,7 +31,7 @@ const isRunning = (pid) => {
 };
 
 async function startCluster() {
-  launcher = spawn(binary, ["dev", "--dir", directory, "--executors", "3", "--replicas", "1"], {
+  launcher = spawn(BINARY, ["dev", "--dir", directory, "--executors", "3", "--replicas", "1"], {
     stdio: ["ignore", "pipe", "ignore"],
   });
   await once(launcher.stdout, "data");

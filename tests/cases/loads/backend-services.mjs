@@ -1,5 +1,5 @@
 // The services of backend-load.mjs. Arguments: ROLE PROFILE. They report to their parent over IPC.
-import { connect, formatJson, sleep, Transaction } from "../support/dev-cluster.mjs";
+import { Transaction, connect, formatJson, sleep } from "../support/case.mjs";
 
 const [role, profile] = process.argv.slice(2);
 export const TABLE_COUNT = 24,
@@ -15,6 +15,7 @@ const countEvent = (name) => send({ count: `${role}: ${name}` });
 const reportViolation = (text) => send({ violation: `${role}: ${text}` });
 const describeError = (error) =>
   `${error.name}/${error.code} ${error.message.replace(/\d+/g, "N").slice(0, 130)}`;
+process.on("unhandledRejection", () => {});
 process.on("disconnect", () => process.exit(0));
 
 async function trackCall(name, promise, subject = "") {

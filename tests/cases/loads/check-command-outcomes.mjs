@@ -1,16 +1,13 @@
 // Runs commands with short timeouts under faults. Each command changes a record of its own.
 // A success must have changed it, and any code other than `outcome_unknown` must not have.
 import { execFile } from "node:child_process";
+import { isControl, log, runCase, sleep } from "../support/case.mjs";
 import {
   ALL_NODES,
   GAME,
   createDeployment,
-  isControl,
-  log,
   readJson,
-  runCase,
   runCommand,
-  sleep,
   tryCommand,
 } from "../support/deployment.mjs";
 
@@ -173,7 +170,7 @@ await runCase(async () => {
   log(JSON.stringify(counts));
   violations.slice(0, 25).forEach((violation) => log(JSON.stringify(violation)));
   return {
-    isPassed: violations.length === 0,
+    hasPassed: violations.length === 0,
     message: `${violations.length} of ${history.length} commands contradict the ledger`,
   };
 });

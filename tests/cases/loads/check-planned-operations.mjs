@@ -1,16 +1,7 @@
 // Runs random planned operations under load for $DURATION_S seconds.
 // No transaction may be rolled back or lost, and the balances must keep their total.
-import {
-  ALL_NODES,
-  connect,
-  createDeployment,
-  isControl,
-  log,
-  readJson,
-  runCase,
-  runCommand,
-  sleep,
-} from "../support/deployment.mjs";
+import { connect, isControl, log, runCase, sleep } from "../support/case.mjs";
+import { ALL_NODES, createDeployment, readJson, runCommand } from "../support/deployment.mjs";
 import {
   BALANCE,
   Load,
@@ -55,7 +46,7 @@ await runCase(async () => {
     rollbackCount = load.counts.rolled_back ?? 0;
   log(JSON.stringify(load.counts));
   return {
-    isPassed: total === BALANCE * BigInt(WALLET_COUNT) && lostCount + rollbackCount === 0,
+    hasPassed: total === BALANCE * BigInt(WALLET_COUNT) && lostCount + rollbackCount === 0,
     message: `the total is ${total}, with ${rollbackCount} rollbacks and ${lostCount} wrong counters`,
   };
 });

@@ -5,16 +5,19 @@ import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import { createRequire } from "node:module";
 import {
-  Cluster,
   Transaction,
   getOption,
+  isControl,
   log,
   pollUntil,
-  requestJson,
   runCase,
   runShell,
   sleep,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
+import { enableDiskFaults } from "../support/disk-faults.mjs";
+import { setRules } from "../support/firewall.mjs";
+import { requestJson } from "../support/http.mjs";
 
 let randomState = getOption("seed", 1) * 2654435761;
 function drawFraction() {
@@ -32,7 +35,7 @@ const drawSample = (items, count) =>
     .map(([, item]) => item);
 const drawItem = (items) => items[drawInteger(items.length)];
 
-await runCase(async (isControl) => {
+await runCase(async () => {
   const genesisSettings = {
     lease_ttl_blocks: getOption("lease-ttl-blocks", 15),
     writes_per_s: getOption("writes-per-s", 2000),
@@ -40,8 +43,9 @@ await runCase(async (isControl) => {
   const cluster = await Cluster.create({
     executorCount: 2,
     replicaCount: 1,
-    genesisSettings,
+    genesis: genesisSettings,
     snapshotIntervalBytes: getOption("snapshot-bytes", 100000),
+    mtu: 1500,
   });
   const { voters, ledgerNodes } = cluster;
   const [violations, counts] = [[], {}];
@@ -52,12 +56,12 @@ await runCase(async (isControl) => {
     reportViolation(
       `${node.name} exited with ${code ?? signal}: ${fs.readFileSync(node.log, "utf8").slice(-600)}`,
     );
-  cluster.enableDiskFaults();
+  enableDiskFaults(cluster);
   for (const node of ledgerNodes) {
     node.mountPoint = `${cluster.directory}/disk-${node.name}`;
     runShell(`mkdir ${node.mountPoint}; mount -t tmpfs -o size=200m tmpfs ${node.mountPoint}`);
     node.data_dir = `${node.mountPoint}/data`;
-    cluster.editConfig(node, /^data_dir = .*/m, `data_dir = "${node.data_dir}"`);
+    replaceInFile(node.config, /^data_dir = .*/m, `data_dir = "${node.data_dir}"`);
     process.prependListener("exit", () => runShell(`umount -l ${node.mountPoint}`));
   }
   const hasClockJumps = process.argv.includes("--clock-jumps");
@@ -79,7 +83,7 @@ await runCase(async (isControl) => {
       3000,
     );
   }
-  await cluster.startAll();
+  await cluster.startNodes();
   let [isRunning, confirmedHeight] = [true, 0];
   const tasks = [];
   const repeatTask = (runStep) =>
@@ -100,7 +104,7 @@ await runCase(async (isControl) => {
   const createSocket = (url) =>
     new NodeWebSocket(url, { localAddress: "127.0.0.9", perMessageDeflate: false });
   const clients = await Promise.all(
-    [2500, 30000].map((timeoutMs) => cluster.connectClient({ timeoutMs, createSocket })),
+    [2500, 30000].map((timeoutMs) => cluster.connect({ timeoutMs, createSocket })),
   );
   const marker = randomBytes(24);
   await clients[1].write(new Transaction().put("canary", Buffer.concat([Buffer.alloc(8), marker])));
@@ -266,7 +270,7 @@ await runCase(async (isControl) => {
     nodes.forEach((node) => cluster.startNode(node));
   };
   const drawVictims = async (count) => {
-    const leader = drawInteger(2) ? await cluster.findLeader() : undefined;
+    const leader = drawInteger(2) ? await cluster.findLeader(300) : undefined;
     return [...new Set([leader ?? drawItem(voters), ...drawSample(ledgerNodes, count)])].slice(
       0,
       count,
@@ -277,12 +281,12 @@ await runCase(async (isControl) => {
     peerRules = links.map(
       ([source, target]) => `meta skgid ${source.groupId} tcp dport ${target.peerPort} drop`,
     );
-    cluster.setRules([...peerRules, ...executorRules]);
+    setRules([...peerRules, ...executorRules]);
   };
   // An executor that is cut from two voters reaches a member of every quorum, and so stays healthy.
   if (process.argv.includes("--cut-executors") && !isControl) {
     repeatTask(async () => {
-      const leader = await cluster.findLeader();
+      const leader = await cluster.findLeader(300);
       executorRules = cluster.executors.map((executor) => {
         const targets = [...new Set([leader ?? drawItem(voters), ...drawSample(voters, 2)])].slice(
           0,
@@ -294,12 +298,12 @@ await runCase(async (isControl) => {
           : "";
         return `${clientRule}meta skgid ${executor.groupId} tcp dport { ${targets.map((node) => node.clientPort)} } drop`;
       });
-      cluster.setRules([...peerRules, ...executorRules]);
+      setRules([...peerRules, ...executorRules]);
       await sleep(4000 + drawInteger(12000));
     });
   }
   const transferLeadership = () =>
-    cluster.runCommand(
+    cluster.tryCommand(
       "admin",
       "transfer-leadership",
       "--to",
@@ -399,7 +403,7 @@ await runCase(async (isControl) => {
     },
     diverge: async () => {
       if (drawInteger(2))
-        await cluster.runCommand(
+        await cluster.tryCommand(
           "admin",
           "transfer-leadership",
           "--to",
@@ -428,7 +432,7 @@ await runCase(async (isControl) => {
         `meta skgid ${node.groupId} drop`,
         `tcp dport { ${node.peerPort}, ${node.clientPort} } drop`,
       ]);
-      cluster.setRules([...peerRules, ...executorRules]);
+      setRules([...peerRules, ...executorRules]);
       const durationMs = 500 + drawInteger(9000);
       log(`unplugging ${nodes.map((node) => node.name)} for ${durationMs} ms`);
       await Promise.all([

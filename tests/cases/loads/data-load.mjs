@@ -4,14 +4,8 @@
 // --keep-added-keys never deletes a key that was added: see watch-misses-deletion-of-added-key.mjs.
 // FILE is interpreter.ts, compiled. Without it no match has a program. --control omits the faults.
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
-import {
-  Transaction,
-  TIMED_OUT,
-  isControl,
-  runCase,
-  sleep,
-  withTimeout,
-} from "../support/program-cluster.mjs";
+import { TIMEOUT, Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const getOption = (name, fallback) => {
   const index = process.argv.indexOf(`--${name}`);
@@ -367,7 +361,7 @@ async function runMatch(client, name, program) {
       ),
       60_000,
     );
-    if (results === TIMED_OUT)
+    if (results === TIMEOUT)
       return reportViolation(`${name} (${mode}, ${game.number}): no answer for 60 s`);
     if (violations.length > 30) return;
     for (const [key, release] of current.released) {
@@ -435,7 +429,7 @@ async function injectFaults(cluster) {
       );
       if (kind === "empty voter") rmSync(nodes[0].data_dir, { recursive: true });
       await sleep(drawItem([0, 1500]));
-      nodes.forEach((node) => cluster.restartNode(node));
+      nodes.forEach((node) => cluster.startNode(node));
     }
     await sleep(2000 + drawBelow(6000));
   }
@@ -450,11 +444,12 @@ async function collectMetrics(cluster, node) {
     counts[name] = (counts[name] ?? 0) + (await cluster.getMetric(node, name).catch(() => 0));
 }
 
-await runCase(3, async (cluster, client) => {
-  if (getOption("writes-per-s")) {
-    client.close();
-    client = await cluster.restartWithParameter("writes_per_s", getOption("writes-per-s"));
-  }
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({
+    executorCount: 3,
+    genesis: getOption("writes-per-s") && { writes_per_s: getOption("writes-per-s") },
+  });
+  const client = await cluster.connect();
   const module = getOption("module"),
     program = module && (await client.deployProgram(readFileSync(module)));
   const workers = Array.from({ length: Number(getOption("matches", 40)) }, async (_, worker) => {
@@ -474,5 +469,5 @@ await runCase(3, async (cluster, client) => {
   for (const line of cluster.searchLogs(/panicked|ERROR/)) reportViolation(line);
   counts["model switches"] = cluster.searchLogs(/using a new checkpoint model/).length;
   console.log(JSON.stringify(counts));
-  return [violations.length === 0, `${violations.length} violations`];
+  return { hasPassed: violations.length === 0, message: `${violations.length} violations` };
 });

@@ -6,16 +6,8 @@
 import { execFile, spawn } from "node:child_process";
 import { openSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { dirname, join } from "node:path";
-import {
-  DevCluster,
-  Transaction,
-  binary,
-  connect,
-  formatJson,
-  isControl,
-  runCommand,
-  sleep,
-} from "../support/dev-cluster.mjs";
+import { Transaction, formatJson, isControl, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const [durationS = 100, seed = 1] = process.argv
   .slice(2)
@@ -51,10 +43,11 @@ const withTimeout = (promise, timeoutMs = 60_000) =>
     ),
   ]);
 
-const cluster = await DevCluster.start(binary, ["--executors", "3"]);
+process.on("unhandledRejection", () => {});
+const cluster = await Cluster.start({ executorCount: 3 });
 const directory = dirname(cluster.profilePath);
-const client = await connect(cluster.profilePath),
-  reader = await connect(cluster.profilePath);
+const client = await cluster.connect(),
+  reader = await cluster.connect();
 const counts = new Map(),
   violations = [],
   startedNames = new Set(),
@@ -333,7 +326,7 @@ async function takeBackups() {
     const path = join(directory, "test.backup");
     const options = ["backup", path, "--profile", join(directory, "admin.toml")];
     const result = await new Promise((done) =>
-      execFile(binary, options, (error, _, stderr) => done(error ? stderr : "ok")),
+      execFile(options, (error, _, stderr) => done(error ? stderr : "ok")),
     );
     count(`backup ${result.slice(0, 200)}`);
     rmSync(path, { force: true });
@@ -361,7 +354,7 @@ async function administer() {
   const run = async (...commandArguments) => {
     const options = [...commandArguments.map(String), "--profile", join(directory, "admin.toml")];
     const result = await new Promise((done) =>
-      execFile(binary, options, (error, _, stderr) => done(error ? stderr : "ok")),
+      execFile(options, (error, _, stderr) => done(error ? stderr : "ok")),
     );
     count(`admin ${commandArguments[0]} ${result.split(":")[0]}`);
   };
@@ -421,7 +414,7 @@ for (let attempt = 0; attempt < 40; attempt++, await sleep(1000)) {
     open
       .filter((it) => it.end)
       .slice(0, 1000)
-      .map((it) => runCommand(cluster, ["close", it.assignment.number])),
+      .map((it) => cluster.runJsonCommand("client", "close", it.assignment.number)),
   );
   if (attempt === 39) reportViolation("a delegation has not ended", formatJson(open));
 }
@@ -474,6 +467,5 @@ console.log(
 client.close();
 reader.close();
 children.forEach((child) => child.kill("SIGKILL"));
-await cluster.stop().catch(() => {});
 console.log(violations.length ? `FAIL: ${violations.join("; ")}` : "PASS: all checks held");
 process.exit(violations.length ? 1 : 0);

@@ -6,19 +6,16 @@ import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { BUSY_PROGRAM } from "../support/busy-program.mjs";
 import {
-  Cluster,
   TIMEOUT,
   Transaction,
-  connect,
-  editToml,
-  enterNamespace,
-  runMain,
+  isControl,
+  runCase,
   sleep,
   waitUntil,
   withTimeout,
-} from "../support/process-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-enterNamespace();
 const getSetting = (name, fallback) => Number(process.env[name] ?? fallback);
 let seed = getSetting("SEED", 1) * 7919 + 13;
 const drawFraction = () => (seed = (seed * 48271) % 2147483647) / 2147483647;
@@ -30,9 +27,9 @@ const report = (message) => (violations.push(message), log("VIOLATION", message)
 const counts = {};
 const count = (name) => (counts[name] = (counts[name] ?? 0) + 1);
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(getSetting("EXECUTORS", 4));
-  editToml(cluster.genesis, ({ parameters }) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: getSetting("EXECUTORS", 4), genesis: {} });
+  editToml(cluster.genesisPath, ({ parameters }) => {
     parameters.lease_ttl_blocks = getSetting("TTL", 15);
     parameters.budget.writes_per_s = getSetting("WRITES_PER_S", 2000);
     parameters.budget.max_delegations_per_write = getSetting("PER_WRITE", 64);
@@ -43,10 +40,9 @@ await runMain(async (isControl) => {
   );
   cluster.executors.forEach((executor, index) => {
     cluster.setHost(executor, `127.0.0.${index + 2}`);
-    executor.spawnOptions = { gid: 41000 + index };
   });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const busyCount = getSetting("BUSY", 0);
   const program = await client.deployProgram(BUSY_PROGRAM);
   const busyGames = await Promise.all(
@@ -202,7 +198,7 @@ await runMain(async (isControl) => {
             const it = await client.getDelegation(game.number);
             return it.end && it.end.continuation.type !== "successor" && it;
           },
-          300,
+          { intervalMs: 300, retriesErrors: true },
         ).catch(() => null),
       );
       if (!info)
@@ -307,7 +303,7 @@ await runMain(async (isControl) => {
     long_pause: (it) => cluster.pauseNode(it, 4000 + drawInteger(6000)),
     cut_ledger: (it) =>
       cutLinks(
-        [`meta skgid ${it.spawnOptions.gid} tcp dport { ${voterPorts} } drop`],
+        [`meta skgid ${it.groupId} tcp dport { ${voterPorts} } drop`],
         1000 + drawInteger(9000),
       ),
     cut_peers: (it) =>
@@ -352,9 +348,10 @@ await runMain(async (isControl) => {
         )
       ).every((it) => it === 0);
     await sleep(1500);
-    await waitUntil("protection", 40000, isProtected, 200).catch(() =>
-      report("delegations were unprotected for 40 s"),
-    );
+    await waitUntil("protection", 40000, isProtected, {
+      intervalMs: 200,
+      retriesErrors: true,
+    }).catch(() => report("delegations were unprotected for 40 s"));
     if (busyCount > 0) {
       await sleep(3000);
       for await (const block of client.watch({ prefix: "none" }))

@@ -1,16 +1,8 @@
 // Applies random transactions of every kind, up to the size limits, to matches with a standby. After each
 // failover or switch it compares values and versions with those before, and at the end with the ledger.
 import { randomBytes, randomInt } from "node:crypto";
-import {
-  Cluster,
-  TIMEOUT,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  waitUntil,
-  withTimeout,
-} from "../support/process-cluster.mjs";
+import { TIMEOUT, Transaction, runCase, sleep, waitUntil, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const drawItem = (items) => items[randomInt(items.length)];
 const describeState = (state) =>
@@ -21,10 +13,10 @@ const describeState = (state) =>
     )
     .join();
 
-await runMain(async () => {
-  const cluster = await Cluster.create(3);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 3, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const violations = [];
   const counts = {};
   const count = (name) => (counts[name] = (counts[name] ?? 0) + 1);

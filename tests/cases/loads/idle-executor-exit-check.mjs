@@ -1,11 +1,12 @@
 // P5: an idle executor gets SIGTERM during a ledger outage. No delegation may then be placed on its lease and revert.
 // --control stops it before the outage.
-import { Cluster, connect, runMain, sleep, withTimeout } from "../support/process-cluster.mjs";
+import { isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const [idle] = cluster.executors;
   if (isControl) await cluster.stopNode(idle, "SIGTERM");
   const outage = Promise.all(cluster.voters.map((node) => cluster.pauseNode(node, 15000)));
@@ -18,7 +19,7 @@ await runMain(async (isControl) => {
     Array.from({ length: 20 }, async (_, index) => {
       await sleep(index * 150);
       const startTime = Date.now();
-      const owner = await connect(cluster.profile);
+      const owner = await cluster.connect();
       const result = await owner.delegate(`match/${index}`, { keys: [`key/${index}`] }).then(
         () => "opened",
         (error) => error.code,

@@ -1,14 +1,17 @@
 // Bursts of `write`, `delegate` and `addKeys` under ledger faults and per-node delays and losses, with a checker.
 // Some requests are funded only after their refusal, so a copy that takes effect later shows.
 // Usage: ledger-request-load.mjs SECONDS LANE_COUNT
-import { loadProfile, runCase, settle, sleep, Transaction } from "../support/client-cluster.mjs";
+import { Transaction, loadProfile, runCase, settle, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const deadline = Date.now() + 1000 * Number(process.argv[2] ?? 60);
 const LANE_COUNT = Number(process.argv[3] ?? 600);
 const drawInteger = (limit) => Math.floor(Math.random() * limit);
 const drawItem = (items) => items[drawInteger(items.length)];
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const profile = await loadProfile(cluster.profilePath);
   const voters = cluster.nodes.filter(({ role }) => role === "ledger");
   const links = new Map(
@@ -34,7 +37,7 @@ await runCase([], async ({ cluster, client, createClient }) => {
     return socket;
   };
   const servers = await Promise.all(
-    [2000, 8000, 30_000].map((timeoutMs) => createClient({ createSocket, timeoutMs })),
+    [2000, 8000, 30_000].map((timeoutMs) => cluster.connect({ createSocket, timeoutMs })),
   );
   const [requests, counts, background] = [[], {}, []];
   const countEvent = (name) => (counts[name] = (counts[name] ?? 0) + 1);
@@ -108,7 +111,7 @@ await runCase([], async ({ cluster, client, createClient }) => {
     countEvent(isKilled ? "kill" : "pause");
     cluster.signalNode(name, isKilled ? "SIGKILL" : "SIGSTOP");
     await sleep(drawItem([500, 2000, 4000]));
-    await (isKilled ? cluster.restartNode(name) : cluster.signalNode(name, "SIGCONT"));
+    await (isKilled ? cluster.startNode(name) : cluster.signalNode(name, "SIGCONT"));
   };
   const runUntilDeadline = async (step) => {
     for (let index = 0; Date.now() < deadline; index++) await step(index);
@@ -136,5 +139,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
     }
   }
   console.log(JSON.stringify(counts));
-  return [violationCount === 0, `${violationCount} violations in ${requests.length} requests`];
+  return {
+    hasPassed: violationCount === 0,
+    message: `${violationCount} violations in ${requests.length} requests`,
+  };
 });

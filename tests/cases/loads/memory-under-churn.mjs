@@ -1,10 +1,13 @@
 // Runs short matches with standbys for DURATION_S (170), and samples the executors' resident memory.
 // Fails if the second half grows by over 100 bytes per match. --control uses no standbys.
 import fs from "node:fs";
-import { Transaction, isControl, runCase, sleep } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const DURATION_S = Number(process.env.DURATION_S ?? 170);
-await runCase(3, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 3 });
+  const client = await cluster.connect();
   const deadline = Date.now() + DURATION_S * 1000;
   let [startedCount, finishedCount, protectedCount] = [0, 0, 0];
   const runMatch = async (name) => {
@@ -35,5 +38,8 @@ await runCase(3, async (cluster, client) => {
     (1024 * (samples[19].total - samples[9].total)) /
       (samples[19].finishedCount - samples[9].finishedCount),
   );
-  return [growth <= 100, `the executors grew by ${growth} bytes per match in the second half`];
+  return {
+    hasPassed: growth <= 100,
+    message: `the executors grew by ${growth} bytes per match in the second half`,
+  };
 });

@@ -1,14 +1,8 @@
 // Random fees, refunds, credits, remainders, joins, releases and ends on few keys, so that they collide.
 // Each partition has its own 18 keys, whose balances and held credits must keep their total in every read.
 // Usage: node payment-fuzz.mjs [DURATION_S]. With --control, no node is killed or paused.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  withTimeout,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const [PARTITION_COUNT, WORKER_COUNT, TOTAL] = [40, 4, 6000n];
 const getRandomInteger = (limit) => Math.floor(Math.random() * limit);
@@ -17,10 +11,10 @@ const createList = (maxLength, createItem) =>
   Array.from({ length: getRandomInteger(maxLength + 1) }, createItem);
 const chooseAmount = () => chooseItem([0, 1, 1, 2, 3, 7]);
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(3);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 3, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 10_000 });
+  const client = await cluster.connect({ timeoutMs: 10_000 });
   const deadline = Date.now() + 1000 * (Number(process.argv[2]) || 120);
   const [counts, violations] = [{}, []];
   let nameCount = 0;

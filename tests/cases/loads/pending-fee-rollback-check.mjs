@@ -1,8 +1,11 @@
 // P1: the state of a rollback must agree with the ledger. A fee is paid into an absent record under an owned prefix,
 // and the executor is paused before a checkpoint has it. --control creates the record first.
-import { Transaction, isControl, runCase } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(1, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   await client.write(
     new Transaction().add("wallet", 100).add(isControl ? "match/pool" : "other", 1),
   );
@@ -30,8 +33,8 @@ await runCase(1, async (cluster, client) => {
     }
   })();
   const [value, held] = [records.getInteger("match/pool"), records.getHeldCredit("match/pool")];
-  return [
-    kept === value,
-    `the rollback kept match/pool=${kept}; the ledger has ${value}, ${held} held, and wallet=${records.getInteger("wallet")}; the join: ${await join}`,
-  ];
+  return {
+    hasPassed: kept === value,
+    message: `the rollback kept match/pool=${kept}; the ledger has ${value}, ${held} held, and wallet=${records.getInteger("wallet")}; the join: ${await join}`,
+  };
 });

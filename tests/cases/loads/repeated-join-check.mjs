@@ -1,8 +1,11 @@
 // docs/keys.md, Retries: a repeated join says what the first did, and only `outcome_unknown` leaves the effect open.
 // Each match repeats a successful join while it finishes, and again after the end. --control finishes afterwards.
-import { Transaction, isControl, runCase, sleep } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(1, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   const results = await Promise.all(
     Array.from({ length: 24 }, async (_, index) => {
       const [wallet, pool] = [`wallet/${index}`, `pool/${index}`];
@@ -35,8 +38,8 @@ await runCase(1, async (cluster, client) => {
     ({ codes, isCharged }) =>
       isCharged && !codes.slice(-2).some((code) => ["succeeded", "already_added"].includes(code)),
   );
-  return [
-    unknown.length === 0,
-    `${unknown.length} of ${results.length} charged joins were confirmed by neither of their last two calls`,
-  ];
+  return {
+    hasPassed: unknown.length === 0,
+    message: `${unknown.length} of ${results.length} charged joins were confirmed by neither of their last two calls`,
+  };
 });

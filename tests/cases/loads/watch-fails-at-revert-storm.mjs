@@ -3,14 +3,8 @@
 // `--control` kills an executor without matches.
 import { fork } from "node:child_process";
 import * as fs from "node:fs";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, connect, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = Number(process.env.MATCH_COUNT ?? 20000);
 const WATCHER_COUNT = Number(process.env.WATCHER_COUNT ?? 4);
@@ -38,10 +32,10 @@ if (process.argv[2] === "--watch") {
   process.exit(0);
 }
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 60000 });
+  const client = await cluster.connect({ timeoutMs: 60000 });
   let nextIndex = 0;
   await Promise.all(
     Array.from({ length: 800 }, async () => {
@@ -61,11 +55,10 @@ await runMain(async (isControl) => {
   const watchers = ["wallet/", ...Array(WATCHER_COUNT).fill("match/")].map((prefix, index) => {
     const child = fork(process.argv[1], [
       "--watch",
-      cluster.profile,
+      cluster.profilePath,
       prefix,
       index ? WATCHES_PER_PROCESS : 1,
     ]);
-    cluster.children.add(child);
     const watcher = { prefix, maxSilenceMs: 0 };
     child.on("message", (message) => {
       watcher.maxSilenceMs = Math.max(

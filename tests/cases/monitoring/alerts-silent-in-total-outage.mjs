@@ -1,6 +1,7 @@
 // With all voters down, neither LeaseholdLedgerStalled nor LeaseholdVoterMissing fires, because their series are absent.
 // --control kills two voters and expects LeaseholdVoterMissing, and then a third and expects LeaseholdLedgerStalled. Needs Prometheus.
-import { createDeployment, isControl, log, runCase, runCommand } from "../support/deployment.mjs";
+import { isControl, log, runCase } from "../support/case.mjs";
+import { createDeployment, runCommand } from "../support/deployment.mjs";
 import { listFiringAlerts, listSilentAlerts, startPrometheus } from "../support/prometheus.mjs";
 
 await runCase(async () => {
@@ -12,7 +13,7 @@ await runCase(async () => {
   silent.push(...(await listSilentAlerts(["LeaseholdLedgerStalled"], isControl ? 50_000 : 1000)));
   log("firing:", await listFiringAlerts());
   return {
-    isPassed: silent.length === 0,
+    hasPassed: silent.length === 0,
     message: `the alerts that did not fire: ${silent.join(", ") || "none"}`,
   };
 });

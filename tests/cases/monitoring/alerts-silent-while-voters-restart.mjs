@@ -2,18 +2,8 @@
 // log. No block commits, so LeaseholdLedgerStalled must fire and stay. --control does not restart the voters.
 // Needs Prometheus.
 import { randomBytes } from "node:crypto";
-import {
-  GAME,
-  Transaction,
-  connect,
-  createDeployment,
-  isControl,
-  log,
-  runCase,
-  runCommand,
-  sleep,
-  tryCommand,
-} from "../support/deployment.mjs";
+import { Transaction, connect, isControl, log, runCase, sleep } from "../support/case.mjs";
+import { GAME, createDeployment, runCommand, tryCommand } from "../support/deployment.mjs";
 import { listFiringAlerts, querySeries, startPrometheus } from "../support/prometheus.mjs";
 
 const VOTERS = [1, 2, 3, 4, 5].map((number) => `ledger-${number}`);
@@ -70,7 +60,7 @@ await runCase(async () => {
   }
   if ((await writeRecord()).status === 0) throw new Error("the outage has ended");
   return {
-    isPassed: firingCount === sampleCount,
+    hasPassed: firingCount === sampleCount,
     message: `LeaseholdLedgerStalled fires in the last ${firingCount} samples, and ${sampleCount} are expected`,
   };
 });

@@ -1,16 +1,8 @@
 // The generated scrape configuration gives each target the label `kind`, so Prometheus renames the
 // metrics' own `kind` to `exported_kind`, and no rule that uses it matches. LeaseholdTicksMissed has the same cause.
 // --control renames the targets' label. Needs Prometheus.
-import {
-  GAME,
-  checkout,
-  createDeployment,
-  isControl,
-  log,
-  printCommand,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { CHECKOUT, isControl, log, runCase } from "../support/case.mjs";
+import { GAME, createDeployment, printCommand, runCommand } from "../support/deployment.mjs";
 import {
   listFiringAlerts,
   listSilentAlerts,
@@ -25,7 +17,7 @@ await runCase(async () => {
   await startPrometheus();
   // Each tick of this program panics on an empty record.
   const hash = await runCommand(
-    `leasehold program deploy ${checkout}/crates/program/examples/race.wasm ${GAME}`,
+    `leasehold program deploy ${CHECKOUT}/crates/program/examples/race.wasm ${GAME}`,
   );
   await runCommand(
     `leasehold put match/1 '' ${GAME} && leasehold delegate match/1 --program ${hash} --tick 100ms ${GAME}`,
@@ -42,7 +34,7 @@ await runCase(async () => {
     JSON.stringify(await querySeries("leasehold:recent_program_faults")),
   );
   return {
-    isPassed: silent.length === 0,
+    hasPassed: silent.length === 0,
     message: `the alerts that did not fire: ${silent.join(", ") || "none"}`,
   };
 });

@@ -2,16 +2,8 @@
 // restarts and replays its log, and nothing reverts, so LeaseholdDelegationsReverted must not fire.
 // `snapshot_interval_bytes` is 200,000 instead of 256 MiB. --control does not restart the voter. Needs Prometheus.
 import { randomBytes } from "node:crypto";
-import {
-  GAME,
-  createDeployment,
-  isControl,
-  runCase,
-  runCommand,
-  sleep,
-  tryCommand,
-  waitUntil,
-} from "../support/deployment.mjs";
+import { isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { GAME, createDeployment, runCommand, tryCommand } from "../support/deployment.mjs";
 import { listFiringAlerts, querySeries, startPrometheus } from "../support/prometheus.mjs";
 
 const VOTER = "ledger-5";
@@ -27,7 +19,7 @@ async function revertDelegations(keys) {
   for (const key of keys) {
     const isWritable = async () =>
       (await tryCommand(`leasehold put ${key} x ${GAME}`)).status === 0;
-    await waitUntil(`${key} is writable`, isWritable);
+    await waitUntil(`${key} is writable`, 30_000, isWritable);
   }
   await runCommand("deployment/manage wait executor-a");
 }
@@ -45,10 +37,15 @@ await runCase(async () => {
     deployment/manage restart ${VOTER} && deployment/manage stop executor-b`,
   );
   await revertDelegations(["match/1", "match/2"]);
-  await waitUntil("the voter has a snapshot", async () => {
-    await runCommand(`leasehold put match/filler ${randomBytes(30_000).toString("hex")} ${GAME}`);
-    return (await runOnVoter("find /var/lib/leasehold -name snapshot")) !== "";
-  });
+  await waitUntil(
+    "the voter has a snapshot",
+    30_000,
+    async () => {
+      await runCommand(`leasehold put match/filler ${randomBytes(30_000).toString("hex")} ${GAME}`);
+      return (await runOnVoter("find /var/lib/leasehold -name snapshot")) !== "";
+    },
+    { intervalMs: 200 },
+  );
   await revertDelegations(["match/3"]);
   await runCommand("deployment/manage install executor-b && deployment/manage wait executor-b");
 
@@ -62,7 +59,7 @@ await runCase(async () => {
   const counts = await listRevertCounts();
   const isFiring = (await listFiringAlerts()).includes("LeaseholdDelegationsReverted");
   return {
-    isPassed: !isFiring,
+    hasPassed: !isFiring,
     message: `LeaseholdDelegationsReverted ${isFiring ? "fires" : "does not fire"}, and the counters are ${counts}`,
   };
 });

@@ -2,13 +2,12 @@
 // former's first process, so `status --wait-until-safe executor-a-1` checks the wrong host. `manage restart` then stops
 // a host whose matches have no other capacity, and they end without a successor.
 // --control names the second host `executor-b`.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
   printCommand,
   readJson,
-  runCase,
   runCommand,
 } from "../support/deployment.mjs";
 
@@ -18,7 +17,7 @@ await runCase(async () => {
     await createDeployment({ executors: { a: "cores = 1\ncapacity = 1", [suffix]: "cores = 1" } });
   } catch (error) {
     if (/executor\[\d\]\.name/.test(error.message))
-      return { isPassed: true, message: "`init` refuses the ambiguous name" };
+      return { hasPassed: true, message: "`init` refuses the ambiguous name" };
     throw error;
   }
   for (const index of [1, 2, 3, 4])
@@ -28,7 +27,7 @@ await runCase(async () => {
   const { records } = await readJson("leasehold get match/{1..4}");
   const activeCount = records.filter((record) => record.delegation).length;
   return {
-    isPassed: activeCount === 4,
+    hasPassed: activeCount === 4,
     message: `\`manage restart\` ${status === 0 ? "proceeded" : "waited"}, and ${activeCount} of 4 matches are active`,
   };
 });

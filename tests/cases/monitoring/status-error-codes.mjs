@@ -1,13 +1,8 @@
 // docs/command-line.md: a profile of another chain gives `chain_mismatch`, and `--wait-until-safe` fails only "after the timeout".
 // `status` gives `unavailable` for the former, and ends after 2 s while no ledger node answers.
 // --control runs `get` instead.
-import {
-  createDeployment,
-  isControl,
-  readJson,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { createDeployment, readJson, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -21,7 +16,7 @@ await runCase(async () => {
   await readJson(command);
   const durationMs = Date.now() - startTime;
   return {
-    isPassed: error.code === "chain_mismatch" && durationMs >= 9000,
+    hasPassed: error.code === "chain_mismatch" && durationMs >= 9000,
     message: `another chain gives ${error.code}, and a timeout of 10 s ended after ${durationMs} ms`,
   };
 });

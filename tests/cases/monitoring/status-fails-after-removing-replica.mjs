@@ -1,11 +1,10 @@
 // After "Remove a read replica" for replica-1 of two, `status` and `manage restart` fail,
 // because `status` uses the remaining replica's node index as an index into the profile's addresses.
 // --control removes replica-2 instead.
+import { isControl, runCase } from "../support/case.mjs";
 import {
   createDeployment,
-  isControl,
   printCommand,
-  runCase,
   runCommand,
   startHost,
   tryCommand,
@@ -28,7 +27,7 @@ await runCase(async () => {
   await printCommand("leasehold status");
   const { status } = await printCommand("deployment/manage restart ledger-1");
   return {
-    isPassed: failureCount === 0 && status === 0,
+    hasPassed: failureCount === 0 && status === 0,
     message: `${failureCount} of ${ATTEMPT_COUNT} status commands failed, and \`manage restart\` exited with ${status}`,
   };
 });

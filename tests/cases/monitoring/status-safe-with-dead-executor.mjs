@@ -1,15 +1,13 @@
 // An executor is safe to restart only if the others have capacity. `status` counts the capacity of
 // a dead executor until its lease expires, although the ledger places nothing on one that is late with its renewal.
 // --control waits until that lease has expired.
+import { isControl, runCase, sleep } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
   printCommand,
   readJson,
-  runCase,
   runCommand,
-  sleep,
 } from "../support/deployment.mjs";
 
 await runCase(async () => {
@@ -23,7 +21,7 @@ await runCase(async () => {
     delegations: [{ state, resumable }],
   } = await readJson(`leasehold delegations ${GAME}`);
   return {
-    isPassed: state === "active",
+    hasPassed: state === "active",
     message: `the match is ${state}${resumable ? ", without a successor" : ""}`,
   };
 });

@@ -2,15 +2,8 @@
 // Two followers whose fdatasync hangs count as current, so the restart of a third voter stops the ledger.
 // --control pauses those two followers instead, which `status` detects. Needs strace.
 import { spawn } from "node:child_process";
-import {
-  GAME,
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-  sleep,
-} from "../support/deployment.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { GAME, createDeployment, printCommand, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -47,7 +40,7 @@ await runCase(async () => {
     "leasehold status | head -n 9; curl -s --cacert deployment/monitoring/ca.pem https://ledger-1.example.net:7100/readyz",
   );
   return {
-    isPassed: status === 0,
+    hasPassed: status === 0,
     message: `the ledger ${status === 0 ? "commits" : "has stopped"} after \`manage restart ledger-1\``,
   };
 });

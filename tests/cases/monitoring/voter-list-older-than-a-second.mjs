@@ -1,6 +1,7 @@
 // `/v1/voters` is at most a second old. Its cache is dated after the timeout of a silent voter, so it is up to 2 s old.
 // --control cuts off no voter.
-import { createDeployment, isControl, runCase, runCommand, sleep } from "../support/deployment.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { createDeployment, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -23,7 +24,7 @@ await runCase(async () => {
     );
   }
   return {
-    isPassed: maxLagBlocks <= 3,
+    hasPassed: maxLagBlocks <= 3,
     message: `the node's own entry was up to ${maxLagBlocks} blocks of 400 ms old`,
   };
 });

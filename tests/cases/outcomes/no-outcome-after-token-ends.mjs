@@ -2,18 +2,21 @@
 // closed, or its token expires. The transaction must get an outcome, and the handle must close.
 // With --control the connection is not broken.
 import {
-  createNetwork,
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createNetwork } from "../support/network.mjs";
 
 const TIMEOUT_MS = 45_000;
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["board", "clock"] });
   const ticker = setInterval(
     () => game.apply(new Transaction().add("clock", 1)).catch(() => {}),
@@ -21,8 +24,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   );
   const rules = [{ allow: "put", keys: ["board"] }];
   const runPlayer = async (label, token, endToken) => {
-    const { executor, createSocket } = await createNetwork(cluster);
-    const player = await (await createClient({ key: undefined, createSocket })).join(token);
+    const { executor, createSocket } = await createNetwork(cluster.profilePath);
+    const player = await (await cluster.connect({ key: undefined, createSocket })).join(token);
     executor.setPartitioned(!isControl);
     const outcome = player
       .apply(new Transaction().put("board", label))
@@ -46,8 +49,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   ]);
   clearInterval(ticker);
   const pendingCount = results.filter(Boolean).length;
-  return [
-    pendingCount === 0,
-    `${pendingCount} of 2 players had no outcome ${TIMEOUT_MS} ms after the network recovered`,
-  ];
+  return {
+    hasPassed: pendingCount === 0,
+    message: `${pendingCount} of 2 players had no outcome ${TIMEOUT_MS} ms after the network recovered`,
+  };
 });

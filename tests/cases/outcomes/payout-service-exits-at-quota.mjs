@@ -1,9 +1,11 @@
 // docs/rust-sdk.md: the example payout service repeats its round after a refusal.
 // Trigger: its principal is at its quota for 4 s, so no new wallet fits. With --control it has room.
 import { spawn } from "node:child_process";
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the winner is paid", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const game = await owner.delegate("match", { keys: ["match/pool"] });
   await game.finish(new Transaction().add("match/pool", 10), "wallet/ann");
@@ -20,5 +22,8 @@ await runCase("the winner is paid", async (cluster) => {
     await sleep(200);
   const [{ exitCode }, balance] = [service, await readBalance()];
   service.kill("SIGKILL");
-  return balance === 10n ? [] : [`the wallet has ${balance}, and the exit code is ${exitCode}`];
+  return createVerdict(
+    balance === 10n ? [] : [`the wallet has ${balance}, and the exit code is ${exitCode}`],
+    "the winner is paid",
+  );
 });

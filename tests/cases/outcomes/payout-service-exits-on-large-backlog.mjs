@@ -2,16 +2,17 @@
 // then pay them all. With --control the budget is the default.
 import { spawn } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster, Transaction, connect, editToml, runMain } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 200;
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   if (!isControl)
-    editToml(cluster.genesis, (genesis) => (genesis.parameters.budget.writes_per_s = 25));
+    editToml(cluster.genesisPath, (genesis) => (genesis.parameters.budget.writes_per_s = 25));
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 80_000 });
+  const client = await cluster.connect({ timeoutMs: 80_000 });
   const wallets = Array.from({ length: MATCH_COUNT }, (_, index) => `wallet/${index}`);
   await Promise.all(
     wallets.map(async (wallet, index) => {
@@ -21,7 +22,7 @@ await runMain(async (isControl) => {
     }),
   );
   const service = spawn("target/release/examples/payout_service", {
-    env: { ...process.env, LEASEHOLD_PROFILE: cluster.profile },
+    env: { ...process.env, LEASEHOLD_PROFILE: cluster.profilePath },
     stdio: "inherit",
   });
   await sleep(10_000);

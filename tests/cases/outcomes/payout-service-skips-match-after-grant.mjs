@@ -3,14 +3,17 @@
 // match follows. With --control the grant precedes the service's start.
 import { spawn } from "node:child_process";
 import {
+  Transaction,
+  createVerdict,
   isControl,
   runCase,
   sleep,
-  Transaction,
   waitUntil,
-} from "../support/principal-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the payout service pays every match", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const prefixes = ["season-1/", "wallet/", "payout/"];
   const game = await cluster.createPrincipal("game", ...prefixes.map((it) => `write:${it}`));
   const grantPrefix = () =>
@@ -45,5 +48,5 @@ await runCase("the payout service pays every match", async (cluster) => {
     if (balance !== 10n)
       violations.push(`the cursor has passed all matches, and ${wallet} has ${balance} of 10`);
   }
-  return violations;
+  return createVerdict(violations, "the payout service pays every match");
 });

@@ -3,14 +3,17 @@
 // With --control nothing is withdrawn.
 import { spawn } from "node:child_process";
 import {
+  Transaction,
+  createVerdict,
   isControl,
   runCase,
   sleep,
-  Transaction,
   waitUntil,
-} from "../support/principal-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the payout service pays every match", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const game = await cluster.createPrincipal(
     "game",
     "write:match/",
@@ -44,5 +47,5 @@ await runCase("the payout service pays every match", async (cluster) => {
     if (balance !== 10n)
       violations.push(`after a withdrawal of ${prefix}, ${wallet} has ${balance} of 10`);
   }
-  return violations;
+  return createVerdict(violations, "the payout service pays every match");
 });

@@ -2,11 +2,14 @@
 // cursor, and in another a temporary record of a live match. Every other match must still be paid once.
 // With --control the result names a wallet.
 import { spawn } from "node:child_process";
-import { isControl, runCase, sleep, Transaction } from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const HONEST_MATCH_COUNT = 5;
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const service = "target/release/examples/payout_service";
   const runService = async () => {
     const child = spawn(service, {
@@ -42,8 +45,8 @@ await runCase([], async ({ cluster, client }) => {
       `after the result "${isControl ? "wallet/first" : result}", ${unpaidCounts.at(-1)} of ${HONEST_MATCH_COUNT} later matches are unpaid`,
     );
   }
-  return [
-    unpaidCounts.every((count) => count === 0),
-    `${unpaidCounts.join(" and ")} matches are unpaid`,
-  ];
+  return {
+    hasPassed: unpaidCounts.every((count) => count === 0),
+    message: `${unpaidCounts.join(" and ")} matches are unpaid`,
+  };
 });

@@ -6,8 +6,7 @@ import { createInterface } from "node:readline";
 import WebSocket from "ws";
 import { getWalletKey } from "../../../examples/arena/dist/records.js";
 import { launchBrowser } from "../../http/browser.js";
-import { Client } from "../support/client-cluster.mjs";
-import { BINARY, runMain, sleep } from "../support/process-cluster.mjs";
+import { BINARY, Client, isControl, runCase, sleep } from "../support/case.mjs";
 
 /** Clicks the button of `action`, and returns the player's session from the server's response. */
 async function clickAction(page, action) {
@@ -19,7 +18,7 @@ async function clickAction(page, action) {
   return response.json();
 }
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const server = spawn(process.execPath, ["examples/arena/dist/main.js"], {
     stdio: ["ignore", "pipe", "inherit"],
     env: { ...process.env, LEASEHOLD_BINARY: BINARY },

@@ -1,9 +1,12 @@
 // docs/dashboard.md: the dashboard must not state that a prefix has no record if its records are private.
 // With --control the record is public.
 import { launchBrowser } from "../../http/browser.js";
-import { isControl, runCase, Transaction } from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const match = await client.delegate("cards", {
     keys: ["hand/ann"],
     privatePrefixes: isControl ? [] : ["hand/"],
@@ -16,5 +19,8 @@ await runCase([], async ({ cluster, client }) => {
   await page.fill("#lookup-text", "hand/");
   await page.click("#lookup button");
   const text = await page.locator("#lookup-result", { hasText: /record|hand\/ann/i }).textContent();
-  return [!text.includes("No record has this prefix"), `the lookup of hand/ shows "${text}"`];
+  return {
+    hasPassed: !text.includes("No record has this prefix"),
+    message: `the lookup of hand/ shows "${text}"`,
+  };
 });

@@ -7,9 +7,11 @@ import { dirname, resolve } from "node:path";
 import { promisify } from "node:util";
 import webpack from "webpack";
 import { launchBrowser } from "../../http/browser.js";
-import { isControl, loadProfile, runCase } from "../support/client-cluster.mjs";
+import { isControl, loadProfile, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
   const directory = dirname(cluster.profilePath);
   const entry = `${directory}/entry.js`;
   fs.writeFileSync(
@@ -38,5 +40,5 @@ await runCase([], async ({ cluster }) => {
     chainId,
     ledgerUrls,
   });
-  return [typeof result === "number", `getHeight returned ${result}`];
+  return { hasPassed: typeof result === "number", message: `getHeight returned ${result}` };
 });

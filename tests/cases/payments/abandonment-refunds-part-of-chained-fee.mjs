@@ -1,8 +1,11 @@
 // A match takes 100 from a wallet into a stack, and 10 from that stack into the pool. It is abandoned without a transaction.
 // With --join, `addKeys` pays both fees. With --control, the 10 are paid from the wallet.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("an abandoned match refunds all of its fees", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/cy", 1000));
   const fees = [
     { source: "wallet/cy", target: "stack/cy", amount: 100 },
@@ -17,7 +20,10 @@ await runCase("an abandoned match refunds all of its fees", [], async ({ client 
   await game.abandon();
   const records = await client.read(["wallet/cy", "stack/cy"]);
   const [wallet, stack] = records.keys.map((key) => records.getInteger(key));
-  return wallet === 1000n
-    ? []
-    : [`after the abandonment the wallet has ${wallet} of 1000, and stack/cy has ${stack}`];
+  return createVerdict(
+    wallet === 1000n
+      ? []
+      : [`after the abandonment the wallet has ${wallet} of 1000, and stack/cy has ${stack}`],
+    "an abandoned match refunds all of its fees",
+  );
 });

@@ -4,7 +4,8 @@
 // frame. With --control the transaction names the key once.
 import { createRequire } from "node:module";
 import { resolve } from "node:path";
-import { Transaction, isControl, runCase } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const { prototype } = createRequire(resolve("clients/typescript/dist/node.js"))("ws");
 const sendFrame = prototype.send;
@@ -15,7 +16,9 @@ prototype.send = function (data, ...rest) {
   return sendFrame.call(this, frame, ...rest);
 };
 
-await runCase(1, async (_, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   const game = await client.delegate("match", { prefixes: ["purse/"] });
   await game.apply(
     new Transaction().put("purse/alice", new Uint8Array(12)).add("purse/alice", 100),
@@ -32,8 +35,8 @@ await runCase(1, async (_, client) => {
   );
   await game.finish();
   const balance = (await client.read(["purse/alice"])).getInteger("purse/alice");
-  return [
-    balance === 100n,
-    `a transfer of 1 from offset 0 to offset 4 of one record ${outcome}; the balance went from 100 to ${balance}`,
-  ];
+  return {
+    hasPassed: balance === 100n,
+    message: `a transfer of 1 from offset 0 to offset 4 of one record ${outcome}; the balance went from 100 to ${balance}`,
+  };
 });

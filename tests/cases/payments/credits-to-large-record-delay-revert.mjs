@@ -1,13 +1,16 @@
 // Each credit copies and hashes its whole target, and is charged as one item. Writes with 1,023
 // credits to one 64 KiB record therefore slow the blocks, and with them the revert.
 // With --control, the target has 8 bytes.
-import { Transaction, connect, isControl, runCase, sleep } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the records are writable within 15 s", [], async ({ cluster, client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(
     new Transaction().add("wallet", 1e12).put("guild", new Uint8Array(isControl ? 8 : 65_536)),
   );
-  const owner = await connect(cluster.profilePath);
+  const owner = await cluster.connect();
   await owner.delegate("match/1", { keys: ["item"] });
   const { executor } = await owner.getDelegation("match/1");
   const credits = Array.from({ length: 1023 }).reduce(
@@ -32,5 +35,8 @@ await runCase("the records are writable within 15 s", [], async ({ cluster, clie
   console.log(
     `${height - startHeight} blocks in ${Date.now() - startMs} ms; writable after ${elapsedMs} ms`,
   );
-  return elapsedMs <= 15_000 ? [] : [`the records were writable after ${elapsedMs} ms`];
+  return createVerdict(
+    elapsedMs <= 15_000 ? [] : [`the records were writable after ${elapsedMs} ms`],
+    "the records are writable within 15 s",
+  );
 });

@@ -1,9 +1,12 @@
 // A join pays 100 from a wallet into an added stack, and 10 from that stack into the held pool.
 // If the executor declines it, the wallet's refund runs before the 10 return to the stack.
 // With --control, the 10 are paid from the wallet.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("a declined join refunds all of its fees", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/cy", 1000));
   const game = await client.delegate("match/1", {
     keys: ["pool"],
@@ -22,7 +25,10 @@ await runCase("a declined join refunds all of its fees", [], async ({ client }) 
   if (error?.code !== "join_refunded") throw new Error(`expected join_refunded, got ${error}`);
   const records = await client.read(["wallet/cy", "stack/cy"]);
   const [wallet, stack] = records.keys.map((key) => records.getInteger(key));
-  return wallet === 1000n
-    ? []
-    : [`after join_refunded the wallet has ${wallet} of 1000, and stack/cy has ${stack}`];
+  return createVerdict(
+    wallet === 1000n
+      ? []
+      : [`after join_refunded the wallet has ${wallet} of 1000, and stack/cy has ${stack}`],
+    "a declined join refunds all of its fees",
+  );
 });

@@ -1,8 +1,11 @@
 // Conservation: a sole writer sets the pool to the value that it has just read, while `addKeys` pays fees into it.
 // --control guards each put with the record's version.
-import { Transaction, isControl, runCase, sleep } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(1, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet", 1000).add("pool", 50));
   const game = await client.delegate("match", { keys: ["pool"], subscribe: true });
   let isRunning = true;
@@ -27,5 +30,5 @@ await runCase(1, async (cluster, client) => {
   const records = await client.read(["wallet", "pool"]);
   const total =
     records.getInteger("wallet") + records.getInteger("pool") + records.getHeldCredit("pool");
-  return [total === 1050n, `the total is ${total}, expected 1050`];
+  return { hasPassed: total === 1050n, message: `the total is ${total}, expected 1050` };
 });

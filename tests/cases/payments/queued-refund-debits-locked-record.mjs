@@ -1,12 +1,22 @@
 // A queued refund whose source is absent under the ended delegation's prefix has no lock. The next
 // delegation of that prefix starts, and the refund then debits its record and replaces its lock.
 // With --control, the old match ends alone, so that its refund is not queued.
-import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/dev-cluster.mjs";
+import {
+  Transaction,
+  createVerdict,
+  isControl,
+  runCase,
+  sleep,
+  waitUntil,
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const OTHER_MATCH_COUNT = 400;
 const STAKE = "table/7/stake/cy";
 
-await runCase("the old refund leaves the new match's record alone", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/cy", 100).add("bank", 1_000_000));
   const others = await Promise.all(
     Array.from({ length: OTHER_MATCH_COUNT }, (_, index) => {
@@ -35,7 +45,7 @@ await runCase("the old refund leaves the new match's record alone", [], async ({
   await Promise.all(abandoned);
   const isSettled = async () =>
     isControl || (await client.read(["bank"])).getInteger("bank") === 1_000_000n;
-  await waitUntil("all refunds have run", isSettled);
+  await waitUntil("all refunds have run", 30_000, isSettled);
   await sleep(1000);
 
   const violations = [];
@@ -66,5 +76,5 @@ await runCase("the old refund leaves the new match's record alone", [], async ({
   const length = records.getValue(STAKE)?.length;
   if (length !== 9)
     violations.push(`the committed value of ${STAKE} has 9 bytes, and the ledger has ${length}`);
-  return violations;
+  return createVerdict(violations, "the old refund leaves the new match's record alone");
 });

@@ -1,10 +1,13 @@
 // The balances and held credits of one read keep their total.
 // Three finishes each credit 9 * 10^18 to a locked record. With --control two do, so that their sum fits 64 bits.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const AMOUNT = 9n * 10n ** 18n;
 
-await runCase("the read reports all held credits", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const sources = isControl ? ["a", "b"] : ["a", "b", "c"];
   await client.delegate("match", { keys: ["pool"] });
   for (const source of sources) {
@@ -13,5 +16,8 @@ await runCase("the read reports all held credits", [], async ({ client }) => {
   }
   const held = (await client.read(["pool"])).getHeldCredit("pool");
   const expected = BigInt(sources.length) * AMOUNT;
-  return held === expected ? [] : [`the held credit is ${held}, expected ${expected}`];
+  return createVerdict(
+    held === expected ? [] : [`the held credit is ${held}, expected ${expected}`],
+    "the read reports all held credits",
+  );
 });

@@ -1,8 +1,11 @@
 // The balances and held credits of one read keep their total.
 // Two credits of 10^19 go to a locked record. With --control, they are of 9 * 10^18, so that their sum fits 64 bits.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the read keeps the total", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const amount = isControl ? 9n * 10n ** 18n : 10n ** 19n;
   const keys = ["wallet/ann", "wallet/bob", "pool"];
   await client.write(
@@ -21,5 +24,8 @@ await runCase("the read keeps the total", [], async ({ client }) => {
     (sum, key) => sum + records.getInteger(key) + records.getHeldCredit(key),
     0n,
   );
-  return total === 2n * amount ? [] : [`the read's total is ${total}, expected ${2n * amount}`];
+  return createVerdict(
+    total === 2n * amount ? [] : [`the read's total is ${total}, expected ${2n * amount}`],
+    "the read keeps the total",
+  );
 });

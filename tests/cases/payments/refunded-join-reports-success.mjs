@@ -1,11 +1,21 @@
 // add_keys takes the presence of any of its keys on the executor for its own success. If the
 // executor declines Ann's join, and Bob's join takes the same seat next, both calls succeed.
 // With --control, Bob joins only after Ann's call has returned.
-import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/dev-cluster.mjs";
+import {
+  Transaction,
+  createVerdict,
+  isControl,
+  runCase,
+  sleep,
+  waitUntil,
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const ROUND_COUNT = 8;
 
-await runCase("every refunded join gets join_refunded", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const wrongRounds = [];
   for (let round = 0; round < ROUND_COUNT; round++) {
     const [pool, seat, ann, bob] = ["pool", "seat", "wallet/ann", "wallet/bob"].map(
@@ -35,7 +45,10 @@ await runCase("every refunded join gets join_refunded", [], async ({ client }) =
 
     const annResult = join([seat, `${round}/bag/ann`], ann);
     if (isControl) await annResult;
-    else await waitUntil("Ann's lock", async () => (await client.read([seat])).getDelegation(seat));
+    else
+      await waitUntil("Ann's lock", 30_000, async () =>
+        (await client.read([seat])).getDelegation(seat),
+      );
     const attempts = [];
     let hasBobJoined = false;
     for (let count = 0; count < 50 && !hasBobJoined; count++, await sleep(100)) {
@@ -49,7 +62,10 @@ await runCase("every refunded join gets join_refunded", [], async ({ client }) =
     console.log(`Ann's call: ${result}; ${balances}; the seat has ${records.getText(seat)}`);
     if (result === "success" && records.getInteger(ann) === 100n) wrongRounds.push(round);
   }
-  return wrongRounds.length
-    ? [`${wrongRounds.length} of ${ROUND_COUNT} declined and refunded joins returned success`]
-    : [];
+  return createVerdict(
+    wrongRounds.length
+      ? [`${wrongRounds.length} of ${ROUND_COUNT} declined and refunded joins returned success`]
+      : [],
+    "every refunded join gets join_refunded",
+  );
 });

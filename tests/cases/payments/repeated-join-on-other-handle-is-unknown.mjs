@@ -1,11 +1,16 @@
 // A repeated `add_keys` gets `already_added` if one of its keys was released (KEY-7, "Retries" of docs/keys.md).
 // The repetition comes from a second handle that was open before the join, and the release is applied but not
 // yet committed. With --control it comes from the handle that made the join.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MAX_ATTEMPT_COUNT = 10;
 
-await runCase("the repetition gets already_added", [], async ({ client }) => {
+const PASS_MESSAGE = "the repetition gets already_added";
+
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/ann", 1000));
   for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
     const [name, pool, seat] = ["match", "pool", "seat"].map((kind) => `${kind}/${attempt}`);
@@ -16,7 +21,10 @@ await runCase("the repetition gets already_added", [], async ({ client }) => {
     await game.apply(new Transaction().release(seat));
     const error = await (isControl ? game : other).addKeys([seat], options).catch((it) => it);
     if (error?.code !== "already_added")
-      return [`the repetition gets ${error ? `${error.code}: ${error.message}` : "no error"}`];
+      return createVerdict(
+        [`the repetition gets ${error ? `${error.code}: ${error.message}` : "no error"}`],
+        PASS_MESSAGE,
+      );
   }
-  return [];
+  return createVerdict([], PASS_MESSAGE);
 });

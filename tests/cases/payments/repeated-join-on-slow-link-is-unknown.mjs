@@ -2,21 +2,19 @@
 // The repetition comes from a second handle that was open before the join, and the release is applied but not yet
 // committed. That handle's round trip to the executor is 1 s, so another checkpoint commits before it has read the
 // state. With --control the repetition comes from the handle that made the join.
-import {
-  Transaction,
-  createDelayedNetwork,
-  isControl,
-  loadProfile,
-  runCase,
-} from "../support/client-cluster.mjs";
+import { Transaction, isControl, loadProfile, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createDelayedNetwork } from "../support/network.mjs";
 
 const MAX_ATTEMPT_COUNT = 20;
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const { createSocket, ledgerUrls } = await loadProfile(cluster.profilePath);
   const createDelayedSocket = await createDelayedNetwork(cluster, client, { roundTripMs: 1000 });
   const ledgerPorts = ledgerUrls.map((url) => new URL(url).port);
-  const otherClient = await createClient({
+  const otherClient = await cluster.connect({
     createSocket: (url) =>
       (ledgerPorts.includes(new URL(url).port) ? createSocket : createDelayedSocket)(url),
   });
@@ -31,7 +29,7 @@ await runCase([], async ({ cluster, client, createClient }) => {
     const error = await (isControl ? game : other).addKeys([seat], options).catch((it) => it);
     clearInterval(timer);
     if (error?.code !== "already_added")
-      return [false, `the repetition gets ${error.code ?? "no error"}`];
+      return { hasPassed: false, message: `the repetition gets ${error.code ?? "no error"}` };
   }
-  return [true, "each repetition gets already_added"];
+  return { hasPassed: true, message: "each repetition gets already_added" };
 });

@@ -1,9 +1,14 @@
 // Ann takes a seat and leaves, and Bob takes it. A repetition of Ann's request then succeeds,
 // because the ledger only checks that the delegation holds the key.
 // With --control, Bob does not take the seat.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("a repetition after a release gets already_added", [], async ({ client }) => {
+const PASS_MESSAGE = "a repetition after a release gets already_added";
+
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/ann", 100).add("wallet/bob", 100));
   const game = await client.delegate("table/1", { keys: ["pool"] });
   const join = (player) =>
@@ -17,8 +22,11 @@ await runCase("a repetition after a release gets already_added", [], async ({ cl
     () => "success",
     (error) => error.code,
   );
-  if (result === "already_added") return [];
-  return [
-    `Ann's repetition returned ${result}, and the seat has ${(await client.read(["seat"])).getText("seat")}`,
-  ];
+  if (result === "already_added") return createVerdict([], PASS_MESSAGE);
+  return createVerdict(
+    [
+      `Ann's repetition returned ${result}, and the seat has ${(await client.read(["seat"])).getText("seat")}`,
+    ],
+    PASS_MESSAGE,
+  );
 });

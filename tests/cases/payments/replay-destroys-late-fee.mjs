@@ -1,12 +1,17 @@
 // A successor applies a pending late fee before the replayed transactions, although they preceded
 // it. A replayed delete or put then destroys the fee, also if a version guard protects it.
 // With --control, the executor is not killed.
-import { Transaction, isControl, runCase } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 repeatUntilTriggered();
-await runCase("the replay keeps the late fee", [], async ({ cluster, client }) => {
+const PASS_MESSAGE = "the replay keeps the late fee";
+
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/cy", 100).add("pool", 50));
   const options = { keys: ["pool", "wallet/ann"], replay: true, checkpointIntervalMs: 10_000 };
   const game = await client.delegate("match/1", options);
@@ -45,6 +50,6 @@ await runCase("the replay keeps the late fee", [], async ({ cluster, client }) =
   );
   const prize = records.getInteger("wallet/ann");
   if (prize !== { committed: 50n, rolled_back: 0n }[outcome])
-    return [`the payout is ${outcome}, and Ann has ${prize}`];
-  return total === 150n ? [] : [`the total is ${total}, expected 150`];
+    return createVerdict([`the payout is ${outcome}, and Ann has ${prize}`], PASS_MESSAGE);
+  return createVerdict(total === 150n ? [] : [`the total is ${total}, expected 150`], PASS_MESSAGE);
 });

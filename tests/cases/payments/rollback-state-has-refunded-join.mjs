@@ -1,8 +1,10 @@
 // P1: the state of a rollback must not have a join that never takes effect.
 // Trigger: the join is pending at the revert, and the match is then abandoned. With --control it commits first.
-import { Transaction, isControl, runCase, waitUntil } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the rollback's state has the join only if it succeeded", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   await owner.write(new Transaction().add("wallet", 100));
   const match = await owner.delegate("match", {
@@ -32,5 +34,8 @@ await runCase("the rollback's state has the join only if it succeeded", async (c
   if (balance !== 100n) throw new Error(`expected the refunded balance 100, got ${balance}`);
   const summary = `the join got ${result}, the wallet has ${balance}, and the rollback's state has the keys [${state.keys}]`;
   console.log(summary);
-  return state.keys.includes("seat") === (result === "success") ? [] : [summary];
+  return createVerdict(
+    state.keys.includes("seat") === (result === "success") ? [] : [summary],
+    "the rollback's state has the join only if it succeeded",
+  );
 });

@@ -1,17 +1,21 @@
 // A transaction may have 1,024 credits and 60% of a block, which is 24 KiB at 25 writes/s.
 // A match of one 8-byte pool pays 50 wallets, in a finish of about 1 KB. With --control, the budget is 2,000 writes/s.
-import { Cluster, Transaction, connect, editToml, runMain } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const [writesPerS, creditCount] = [
     Number(process.env.WRITES_PER_S ?? 25),
     Number(process.env.CREDIT_COUNT ?? 50),
   ];
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   if (!isControl)
-    editToml(cluster.genesis, (genesis) => (genesis.parameters.budget.writes_per_s = writesPerS));
+    editToml(
+      cluster.genesisPath,
+      (genesis) => (genesis.parameters.budget.writes_per_s = writesPerS),
+    );
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const match = await client.delegate("match", {
     keys: ["pool"],
     transaction: new Transaction().add("pool", 10_000),

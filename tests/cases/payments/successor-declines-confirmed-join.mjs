@@ -3,7 +3,15 @@
 // snapshot. The executor takes the join, which a successor of the full checkpoint would decline. So `addKeys` must not
 // succeed before a later checkpoint. The matches differ in the time of the deletion.
 // With --control, each match creates one unit less, so that its checkpoint has room for the join.
-import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/dev-cluster.mjs";
+import {
+  Transaction,
+  createVerdict,
+  isControl,
+  runCase,
+  sleep,
+  waitUntil,
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const EXECUTOR = "executor-1";
 const MATCH_COUNT = 16;
@@ -42,28 +50,30 @@ async function joinFullMatch(client, name, deletionDelayMs) {
   return isJoined ? { name, game, seat, wallet } : undefined;
 }
 
-await runCase(
-  "every confirmed join passed to the successor",
-  ["--executors", "2"],
-  async ({ cluster, client }) => {
-    const matches = [];
-    for (let round = 0; round < 8; round++) {
-      const results = Array.from({ length: MATCH_COUNT }, (_, index) =>
-        joinFullMatch(client, `match/${round}/${index}`, 150 + 15 * index),
-      );
-      matches.push(...(await Promise.all(results)).filter(Boolean));
-    }
-    if (matches.length === 0) throw new Error("no join succeeded");
-    cluster.signalNode(EXECUTOR, "SIGKILL");
-    const violations = [];
-    for (const { name, game, seat, wallet } of matches) {
-      await waitUntil(`the successor of ${name}`, () => game.number !== game.assignment.origin);
-      if ((await game.read()).keys.includes(seat)) continue;
-      await sleep(violations.length ? 0 : 1500);
-      const balance = (await client.read([wallet])).getInteger(wallet);
-      violations.push(`the successor lacks ${seat}, and the wallet has ${balance} of 100`);
-    }
-    console.log(`${violations.length} of ${matches.length} confirmed joins are gone`);
-    return violations.slice(0, 1);
-  },
-);
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 2 });
+  const client = await cluster.connect();
+  const matches = [];
+  for (let round = 0; round < 8; round++) {
+    const results = Array.from({ length: MATCH_COUNT }, (_, index) =>
+      joinFullMatch(client, `match/${round}/${index}`, 150 + 15 * index),
+    );
+    matches.push(...(await Promise.all(results)).filter(Boolean));
+  }
+  if (matches.length === 0) throw new Error("no join succeeded");
+  cluster.signalNode(EXECUTOR, "SIGKILL");
+  const violations = [];
+  for (const { name, game, seat, wallet } of matches) {
+    await waitUntil(
+      `the successor of ${name}`,
+      30_000,
+      () => game.number !== game.assignment.origin,
+    );
+    if ((await game.read()).keys.includes(seat)) continue;
+    await sleep(violations.length ? 0 : 1500);
+    const balance = (await client.read([wallet])).getInteger(wallet);
+    violations.push(`the successor lacks ${seat}, and the wallet has ${balance} of 100`);
+  }
+  console.log(`${violations.length} of ${matches.length} confirmed joins are gone`);
+  return createVerdict(violations.slice(0, 1), "every confirmed join passed to the successor");
+});

@@ -1,10 +1,12 @@
 // PRV-1: ledger nodes withhold a live match's private records, and the keys under its private prefixes.
 // Trigger: the match has taken its records from a revoked one, which that abandons. --control resumes that one.
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const [SECRET_KEY, SECRET_VALUE] = ["hand/ann/ace", "the secret"];
 
-await runCase("no anonymous read shows the private record", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const options = { keys: ["table"], prefixes: ["hand/"], privatePrefixes: ["hand/"] };
   const first = await owner.delegate("first", options);
@@ -20,5 +22,5 @@ await runCase("no anonymous read shows the private record", async (cluster) => {
     if (text.includes(SECRET_KEY) || text.includes(btoa(SECRET_VALUE)))
       violations.push(`${target} shows it: ${text}`);
   }
-  return violations;
+  return createVerdict(violations, "no anonymous read shows the private record");
 });

@@ -1,9 +1,11 @@
 // The check of `readable` must end when the token's slot is closed. One client of the owner issues a
 // token that hides the public keys under "m/", and a second one closes its slot. A transaction of the first
 // must then be able to create a key there. With --control the first client closes the slot.
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the token of a closed slot refuses no transaction", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const [issuer, otherClient] = [await cluster.connect(), await cluster.connect()];
   const game = await issuer.delegate("match", {
     keys: ["board"],
@@ -23,5 +25,8 @@ await runCase("the token of a closed slot refuses no transaction", async (cluste
   await (isControl ? game : otherHandle).closeSlots([1]);
   const error = await createKey();
   if (error && !isRefusal(error)) throw error;
-  return error ? [`after its slot was closed: ${error.message}`] : [];
+  return createVerdict(
+    error ? [`after its slot was closed: ${error.message}`] : [],
+    "the token of a closed slot refuses no transaction",
+  );
 });

@@ -1,17 +1,20 @@
 // A watch presents a reader token that is valid for 2 s. 8 s later a new match writes a private record.
 // The watch must not deliver it. With --control the watch starts after the token has expired.
 import {
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const token = await client.issueReaderToken(2000);
-  const reader = await createClient({ key: undefined, token });
+  const reader = await cluster.connect({ key: undefined, token });
   const leaks = new Set();
   const watchWithSdk = async () => {
     for await (const { records } of reader.watch({ prefix: "hand/" }))
@@ -36,8 +39,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   console.log(
     `a read with the token: ${describeResult(await settle(reader.read(["hand/ann"]), 5000))}`,
   );
-  return [
-    leaks.size === 0,
-    `with the expired token, the private record was delivered by: ${[...leaks].join(", ") || "no stream"}`,
-  ];
+  return {
+    hasPassed: leaks.size === 0,
+    message: `with the expired token, the private record was delivered by: ${[...leaks].join(", ") || "no stream"}`,
+  };
 });

@@ -2,30 +2,23 @@
 // wallet/. It polls a write to a match's wallet while the executor dies. --control leaves out that write.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
-import {
-  BINARY,
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-} from "../support/process-cluster.mjs";
+import { BINARY, Transaction, connect, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
   const [keyPath, profilePath] = ["market.key", "market.toml"].map(
     (name) => `${cluster.directory}/${name}`,
   );
   const key = execFileSync(BINARY, ["key", "generate", keyPath], { encoding: "utf8" }).trim();
   await cluster.runCommand("admin", "principal", "grant", "market", "write:wallet/", "--key", key);
-  fs.copyFileSync(cluster.profile, profilePath);
+  fs.copyFileSync(cluster.profilePath, profilePath);
   editToml(
     profilePath,
     (profile) => (profile[Object.keys(profile).find((name) => name.includes("key"))] = keyPath),
   );
-  const [owner, market] = [await connect(cluster.profile), await connect(profilePath)];
+  const [owner, market] = [await cluster.connect(), await connect(profilePath)];
   const [executor] = cluster.executors;
   const game = await owner.delegate("poker", {
     keys: ["wallet/ann", "hand/bob"],

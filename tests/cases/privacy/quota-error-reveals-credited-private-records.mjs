@@ -2,7 +2,8 @@
 // Trigger: a write that exceeds the signer's quota changes a public key of a resumable match, and credits a private one.
 // With --control, it puts the private key instead.
 import { randomInt } from "node:crypto";
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const CARDS = [..."23456789TJQKA"];
 
@@ -13,7 +14,8 @@ function createLargeWrite(prefix) {
   );
 }
 
-await runCase("quota_exceeded is alike for present and absent private records", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const rival = await cluster.createPrincipal("rival", "write:hand/", "write:rival/");
   const match = await owner.delegate("match", {
@@ -44,7 +46,10 @@ await runCase("quota_exceeded is alike for present and absent private records", 
   const inferred = [...cardsByAnswer.values()].find(
     (group) => group.length === hand.size && group.every((card) => hand.has(card)),
   );
-  return inferred
-    ? [`refused writes revealed the private keys ${inferred}, and the match has resumed`]
-    : [];
+  return createVerdict(
+    inferred
+      ? [`refused writes revealed the private keys ${inferred}, and the match has resumed`]
+      : [],
+    "quota_exceeded is alike for present and absent private records",
+  );
 });

@@ -1,8 +1,10 @@
 // No error tells another principal whether a private record is present.
 // Trigger: a write that exceeds the signer's quota also puts a private key of a resumable match. With --control, it deletes that key.
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("quota_exceeded is alike for present and absent private records", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const rival = await cluster.createPrincipal("rival", "write:hand/", "write:rival/");
   const match = await owner.delegate("match", { prefixes: ["hand/"], privatePrefixes: ["hand/"] });
@@ -40,7 +42,10 @@ await runCase("quota_exceeded is alike for present and absent private records", 
   const inferred = [...cardsByAnswer.values()].find(
     (group) => String(group.sort()) === String(hand),
   );
-  return inferred
-    ? [`refused writes revealed the private keys ${inferred}, and the match is still resumable`]
-    : [];
+  return createVerdict(
+    inferred
+      ? [`refused writes revealed the private keys ${inferred}, and the match is still resumable`]
+      : [],
+    "quota_exceeded is alike for present and absent private records",
+  );
 });

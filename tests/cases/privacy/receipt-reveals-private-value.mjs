@@ -3,7 +3,8 @@
 // renewals around it. So the reader hashes each guess, and asks `GET /v1/transactions/ID` for its receipt.
 // With --control the reader lacks the commit's nonce, as it would if nonces were random.
 import { computeDigest } from "../support/signing.mjs";
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { encode, encodeBytes } from "../support/wire.mjs";
 
 const BID_COUNT = 1000;
@@ -90,29 +91,29 @@ async function inferBid(cluster, number) {
   return { requestCount };
 }
 
-await runCase(
-  "no receipt confirmed a guess of the private value",
-  async (cluster) => {
-    const owner = await cluster.connect();
-    const auction = await owner.delegate("auction", {
-      keys: ["bid/ann"],
-      privatePrefixes: ["bid/"],
-    });
-    await sleep(3000);
-    const secretBid = Math.floor(Math.random() * BID_COUNT);
-    await (
-      await auction.apply(new Transaction().add("bid/ann", secretBid))
-    ).committed;
-    console.log(
-      `the bid is ${secretBid}, and an anonymous read gets ${JSON.stringify((await cluster.getJson("/v1/records?key=bid/ann")).records)}`,
-    );
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const owner = await cluster.connect();
+  const auction = await owner.delegate("auction", {
+    keys: ["bid/ann"],
+    privatePrefixes: ["bid/"],
+  });
+  await sleep(3000);
+  const secretBid = Math.floor(Math.random() * BID_COUNT);
+  await (
+    await auction.apply(new Transaction().add("bid/ann", secretBid))
+  ).committed;
+  console.log(
+    `the bid is ${secretBid}, and an anonymous read gets ${JSON.stringify((await cluster.getJson("/v1/records?key=bid/ann")).records)}`,
+  );
 
-    const start = Date.now();
-    const { bid, requestCount } = await inferBid(cluster, auction.number);
-    console.log(`${requestCount} anonymous requests in ${Date.now() - start} ms inferred: ${bid}`);
-    return bid === secretBid
+  const start = Date.now();
+  const { bid, requestCount } = await inferBid(cluster, auction.number);
+  console.log(`${requestCount} anonymous requests in ${Date.now() - start} ms inferred: ${bid}`);
+  return createVerdict(
+    bid === secretBid
       ? [`a reader without a key or a token learned the private bid ${bid} of a live match`]
-      : [];
-  },
-  { clusterOptions: ["--executors", "1"] },
-);
+      : [],
+    "no receipt confirmed a guess of the private value",
+  );
+});

@@ -2,13 +2,16 @@
 // Trigger: a player's token expires during its watch. With --control, it stays valid.
 import {
   Transaction,
+  createVerdict,
   isControl,
   runCase,
   sleep,
   waitUntil,
-} from "../support/principal-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the watched copy equals a read, or the watch fails", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const match = await owner.delegate("match", { prefixes: ["hand/"], privatePrefixes: ["hand/"] });
   await (
@@ -43,9 +46,12 @@ await runCase("the watched copy equals a read, or the watch fails", async (clust
     () => hasFailed || height > final.height + 2,
   );
   const [actual, expected] = [[...keys].sort(), final.records.map(({ key }) => key)].map(String);
-  return hasFailed || actual === expected
-    ? []
-    : [
-        `after the outcome the copy has [${actual}], a read has [${expected}], and the watch reported no error`,
-      ];
+  return createVerdict(
+    hasFailed || actual === expected
+      ? []
+      : [
+          `after the outcome the copy has [${actual}], a read has [${expected}], and the watch reported no error`,
+        ],
+    "the watched copy equals a read, or the watch fails",
+  );
 });

@@ -1,14 +1,16 @@
 // A copy that is kept by a read and a watch must equal the ledger's public records.
 // Trigger: a match declares the private prefix "item/". With --control it declares none.
-import { Transaction, isControl, runCase, waitUntil } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the watched copy equals the ledger", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   await owner.write(
     new Transaction().put("item/ann/sword", "sword").put("item/cy/shield", "shield"),
   );
 
-  const reader = cluster.connectWithoutKey();
+  const reader = cluster.createClient({ key: undefined });
   const listing = await cluster.getJson("/v1/records/list?prefix=item/");
   const copies = Object.fromEntries(
     ["HTTP", "SDK"].map((name) => [
@@ -54,12 +56,15 @@ await runCase("the watched copy equals the ledger", async (cluster) => {
   );
   const expected = final.records.map(({ key }) => key).join(" ");
   console.log(`ledger: ${expected}`);
-  return Object.entries(copies).flatMap(([name, { keys }]) => {
-    const actual = [...keys].sort().join(" ");
-    return actual === expected
-      ? []
-      : [
-          `after the outcome, the ${name} watch's copy is [${actual}], and the ledger has [${expected}]`,
-        ];
-  });
+  return createVerdict(
+    Object.entries(copies).flatMap(([name, { keys }]) => {
+      const actual = [...keys].sort().join(" ");
+      return actual === expected
+        ? []
+        : [
+            `after the outcome, the ${name} watch's copy is [${actual}], and the ledger has [${expected}]`,
+          ];
+    }),
+    "the watched copy equals the ledger",
+  );
 });

@@ -4,25 +4,25 @@
 // executor must not be reverted. With --control the same instructions load one address.
 // The time of a load depends on the CPU's caches, so the script prints the CPU time of one call.
 import { readFileSync } from "node:fs";
-import {
-  Transaction,
-  isControl,
-  runCase,
-  sleep,
-  withTimeout,
-} from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster, replaceInFile } from "../support/cluster.mjs";
 import { assembleSlowProgram } from "../support/slow-program.mjs";
 
 const FUEL = Number(process.env.FUEL ?? 100_000_000);
 
-await runCase(1, async (cluster, client) => {
-  client.close();
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
+  const startWithFuel = async (fuel) => {
+    replaceInFile(cluster.genesisPath, /^max_call_fuel .*/m, `max_call_fuel = ${fuel}`);
+    await cluster.startSupervisor(["--executors", 1]);
+  };
   try {
-    client = await cluster.restartWithParameter("max_call_fuel", FUEL);
+    await startWithFuel(FUEL);
   } catch {
-    await cluster.restartWithParameter("max_call_fuel", 1_000_000);
-    return [true, `a chain does not start with max_call_fuel = ${FUEL}`];
+    await startWithFuel(1_000_000);
+    return { hasPassed: true, message: `a chain does not start with max_call_fuel = ${FUEL}` };
   }
+  const client = await cluster.connect();
   const [executor] = cluster.executors;
   const readCpuMs = () =>
     Number(readFileSync(`/proc/${executor.pid}/stat`, "utf8").split(") ")[1].split(" ")[11]) * 10;
@@ -54,9 +54,9 @@ await runCase(1, async (cluster, client) => {
     `${callCount} ticks, ${trapCount} traps, ${Math.round((readCpuMs() - startCpuMs) / callCount)} ms of user CPU time per tick`,
   );
   return end
-    ? [
-        false,
-        `the match without a program ended as ${end.reason}; ${rolledBackCount} applied transactions were rolled back`,
-      ]
-    : [true, "the executor kept its lease for 45 s"];
+    ? {
+        hasPassed: false,
+        message: `the match without a program ended as ${end.reason}; ${rolledBackCount} applied transactions were rolled back`,
+      }
+    : { hasPassed: true, message: "the executor kept its lease for 45 s" };
 });

@@ -4,50 +4,55 @@
 // --control drops only packets above 1400 bytes, so the grants load. --no-kill kills no leader.
 import { randomBytes } from "node:crypto";
 import {
-  Cluster,
+  Transaction,
   getOption,
   getTime,
   hasFlag,
-  reportVerdict,
+  isControl,
+  runCase,
   sleep,
-  Transaction,
-} from "../support/bridge-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-const cluster = await Cluster.start({ executorCount: 1 });
-const client = cluster.createClient();
-await client.delegate("first", { keys: ["first"] });
-const maxBytes = getOption("max-bytes", hasFlag("control") ? 1400 : 500);
-cluster.dropPackets(cluster.voters, cluster.executors, `ip length > ${maxBytes}`);
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 1, bridge: true });
+  const client = cluster.bridge.createClient();
+  await client.delegate("first", { keys: ["first"] });
+  const maxBytes = getOption("max-bytes", isControl ? 1400 : 500);
+  cluster.bridge.dropPackets(cluster.voters, cluster.executors, `ip length > ${maxBytes}`);
 
-/** Returns the seconds from the grant until the match is served or has ended. */
-async function measureLockTime(name, valueBytes, delayMs) {
-  await sleep(delayMs);
-  const transaction = new Transaction().put(name, randomBytes(valueBytes));
-  let result;
-  client
-    .delegate(name, { keys: [name], transaction })
-    .then((handle) => handle.apply(new Transaction().put(name, "x")))
-    .then(
-      () => (result ??= "served"),
-      () => {},
-    );
-  let startTime;
-  for (const deadline = getTime() + 50; !result && getTime() < deadline; await sleep(100)) {
-    const info = await client.getDelegation(name).catch(() => undefined);
-    if (info) startTime ??= getTime();
-    if (info?.end) result ??= `writable (${info.end.reason})`;
+  /** Returns the seconds from the grant until the match is served or has ended. */
+  async function measureLockTime(name, valueBytes, delayMs) {
+    await sleep(delayMs);
+    const transaction = new Transaction().put(name, randomBytes(valueBytes));
+    let result;
+    client
+      .delegate(name, { keys: [name], transaction })
+      .then((handle) => handle.apply(new Transaction().put(name, "x")))
+      .then(
+        () => (result ??= "served"),
+        () => {},
+      );
+    let startTime;
+    for (const deadline = getTime() + 50; !result && getTime() < deadline; await sleep(100)) {
+      const info = await client.getDelegation(name).catch(() => undefined);
+      if (info) startTime ??= getTime();
+      if (info?.end) result ??= `writable (${info.end.reason})`;
+    }
+    const seconds = getTime() - (startTime ?? getTime());
+    console.log(`${name}: ${result ?? "locked"} after ${seconds.toFixed(1)} s`);
+    return seconds;
   }
-  const seconds = getTime() - (startTime ?? getTime());
-  console.log(`${name}: ${result ?? "locked"} after ${seconds.toFixed(1)} s`);
-  return seconds;
-}
 
-if (!hasFlag("no-kill"))
-  sleep(getOption("kill-ms", 4000)).then(async () => cluster.stopNode(await cluster.findLeader()));
-const lockSeconds = await Promise.all(
-  Array.from({ length: getOption("matches", 6) }, (_, index) =>
-    measureLockTime(`large/${index}`, 50000, index * 400),
-  ),
-);
-const seconds = Math.max(...lockSeconds);
-reportVerdict(seconds <= 15, `a match stayed locked for ${seconds.toFixed(1)} s`);
+  if (!hasFlag("no-kill"))
+    sleep(getOption("kill-ms", 4000)).then(async () =>
+      cluster.stopNode(await cluster.findLeader()),
+    );
+  const lockSeconds = await Promise.all(
+    Array.from({ length: getOption("matches", 6) }, (_, index) =>
+      measureLockTime(`large/${index}`, 50000, index * 400),
+    ),
+  );
+  const seconds = Math.max(...lockSeconds);
+  return { hasPassed: seconds <= 15, message: `a match stayed locked for ${seconds.toFixed(1)} s` };
+});

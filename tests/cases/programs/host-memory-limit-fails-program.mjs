@@ -2,27 +2,23 @@
 // One executor runs under a limit on address space (ulimit -v), as docs/programs.md allows, and its
 // compiler cannot allocate memory. The other executor compiles the same module. The match must move.
 // With --control the executor has no limit.
-import {
-  TIMED_OUT,
-  assembleModule,
-  createLargeBody,
-  getLatestDelegation,
-  isControl,
-  runCase,
-  waitUntil,
-  withTimeout,
-} from "../support/program-cluster.mjs";
+import { TIMEOUT, isControl, runCase, waitUntil, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { getLatestDelegation } from "../support/delegations.mjs";
+import { assembleModule, createLargeBody } from "../support/modules.mjs";
 
 const ADDRESS_SPACE_MEBIBYTES = Number(process.env.ADDRESS_SPACE_MEBIBYTES ?? 340);
 
-await runCase(2, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 2 });
+  const client = await cluster.connect();
   const [limited, unlimited] = cluster.executors;
   await cluster.stopNode(limited, "SIGTERM");
-  cluster.restartNode(
+  cluster.startNode(
     limited,
     isControl ? [] : ["sh", "-c", `ulimit -v ${ADDRESS_SPACE_MEBIBYTES * 1024} && exec "$@"`, "sh"],
   );
-  await waitUntil("the new lease", async () =>
+  await waitUntil("the new lease", 30_000, async () =>
     (await client.listLeases()).some(
       (lease) => lease.executor === limited.name && !lease.isDraining,
     ),
@@ -43,7 +39,7 @@ await runCase(2, async (cluster, client) => {
   ]) {
     const game = await startMatch(name, program, node);
     if (
-      (await withTimeout(game.call("move"), 60_000)) === TIMED_OUT ||
+      (await withTimeout(game.call("move"), 60_000)) === TIMEOUT ||
       (await client.getDelegation(game.number)).executor !== node.name
     )
       throw new Error(`${node.name} did not run the ${name} program`);
@@ -53,10 +49,10 @@ await runCase(2, async (cluster, client) => {
   const game = await startMatch("match", large, limited);
   const result = await withTimeout(game.call("move"), 90_000).catch((error) => error);
   const info = await getLatestDelegation(client, game.number);
-  return result === TIMED_OUT || result instanceof Error
-    ? [
-        false,
-        `the match ended on ${info.executor} as ${info.end?.reason} and was not moved: ${info.programError}`,
-      ]
-    : [true, `the match runs on ${info.executor}`];
+  return result === TIMEOUT || result instanceof Error
+    ? {
+        hasPassed: false,
+        message: `the match ended on ${info.executor} as ${info.end?.reason} and was not moved: ${info.programError}`,
+      }
+    : { hasPassed: true, message: `the match runs on ${info.executor}` };
 });

@@ -2,8 +2,9 @@
 // always due. Another owner's match on that executor gets 5 trivial calls per second, which are far
 // below its equal part of the core. With --control the same instructions load one address, so the ticks
 // are shorter, and still use all of their owner's share.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
-import { assembleModule } from "../support/program-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { assembleModule } from "../support/modules.mjs";
 
 const FUEL = Number(process.env.FUEL ?? 10_000_000);
 const CALL_COUNT = 100;
@@ -30,42 +31,42 @@ const SLOW_BODY = [
   [pushConstant(0), 0x20, 2, STORE, 0x0b],
 ].flat(Infinity);
 
-await runCase(
-  "the other owner's calls are applied",
-  async (cluster) => {
-    const [busyOwner, quietOwner] = [
-      await cluster.createPrincipal("busy", "write:busy/"),
-      await cluster.createPrincipal("quiet", "write:quiet/"),
-    ];
-    const quiet = await quietOwner.delegate("quiet", {
-      keys: ["quiet/score"],
-      program: await quietOwner.deployProgram(assembleModule([[0, 0x0b]])),
-    });
-    await quiet.apply(Transaction.call(new Uint8Array(1)));
-    const busy = await busyOwner.delegate("busy", {
-      keys: ["busy/board"],
-      program: await busyOwner.deployProgram(assembleModule([SLOW_BODY])),
-      fuel: FUEL,
-      tickMs: 10,
-    });
-    await sleep(3000);
-    const getSequence = async () => (await busyOwner.getDelegation(busy.number)).committedSequence;
-    const startSequence = await getSequence();
-    const [waits, errorCodes] = [[], new Set()];
-    for (let index = 0; index < CALL_COUNT; index++, await sleep(200)) {
-      const sendTime = performance.now();
-      quiet.apply(Transaction.call(new Uint8Array(1))).then(
-        () => waits.push(performance.now() - sendTime),
-        (error) => errorCodes.add(error.code),
-      );
-    }
-    await sleep(1000);
-    const tickRate = ((await getSequence()) - startSequence) / (CALL_COUNT * 0.2 + 1);
-    const maxWaitMs = Math.round(Math.max(0, ...waits));
-    const summary = `beside ${tickRate.toFixed(1)} ticks/s of the busy owner, ${waits.length} of ${CALL_COUNT} calls were applied in 21 s, after up to ${maxWaitMs} ms; errors: [${[...errorCodes]}]`;
-    console.log(summary);
-    if (!isControl && tickRate > 16) throw new Error("a tick takes under 50 ms on this CPU");
-    return waits.length === CALL_COUNT && maxWaitMs < 2000 ? [] : [summary];
-  },
-  { clusterOptions: ["--executors", "1"] },
-);
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const [busyOwner, quietOwner] = [
+    await cluster.createPrincipal("busy", "write:busy/"),
+    await cluster.createPrincipal("quiet", "write:quiet/"),
+  ];
+  const quiet = await quietOwner.delegate("quiet", {
+    keys: ["quiet/score"],
+    program: await quietOwner.deployProgram(assembleModule([[0, 0x0b]])),
+  });
+  await quiet.apply(Transaction.call(new Uint8Array(1)));
+  const busy = await busyOwner.delegate("busy", {
+    keys: ["busy/board"],
+    program: await busyOwner.deployProgram(assembleModule([SLOW_BODY])),
+    fuel: FUEL,
+    tickMs: 10,
+  });
+  await sleep(3000);
+  const getSequence = async () => (await busyOwner.getDelegation(busy.number)).committedSequence;
+  const startSequence = await getSequence();
+  const [waits, errorCodes] = [[], new Set()];
+  for (let index = 0; index < CALL_COUNT; index++, await sleep(200)) {
+    const sendTime = performance.now();
+    quiet.apply(Transaction.call(new Uint8Array(1))).then(
+      () => waits.push(performance.now() - sendTime),
+      (error) => errorCodes.add(error.code),
+    );
+  }
+  await sleep(1000);
+  const tickRate = ((await getSequence()) - startSequence) / (CALL_COUNT * 0.2 + 1);
+  const maxWaitMs = Math.round(Math.max(0, ...waits));
+  const summary = `beside ${tickRate.toFixed(1)} ticks/s of the busy owner, ${waits.length} of ${CALL_COUNT} calls were applied in 21 s, after up to ${maxWaitMs} ms; errors: [${[...errorCodes]}]`;
+  console.log(summary);
+  if (!isControl && tickRate > 16) throw new Error("a tick takes under 50 ms on this CPU");
+  return createVerdict(
+    waits.length === CALL_COUNT && maxWaitMs < 2000 ? [] : [summary],
+    "the other owner's calls are applied",
+  );
+});

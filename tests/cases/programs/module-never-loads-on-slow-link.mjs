@@ -2,20 +2,14 @@
 // An executor with 72 kbit/s has one tiny match, and then loads a module of 200 KB for another.
 // With `--control`, the other match has 200 KB of records instead.
 import { BUSY_PROGRAM } from "../support/busy-program.mjs";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  enterNamespace,
-  runMain,
-  sleep,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
-enterNamespace();
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const [executor] = cluster.executors;
-  await cluster.addLedgerProxies(executor, "127.0.0.9");
+  await addLedgerProxies(executor, "127.0.0.9");
   const commands = [
     "ip link set lo mtu 1500 gso_max_segs 1",
     "tc qdisc add dev lo root handle 1: htb",
@@ -32,7 +26,7 @@ await runMain(async (isControl) => {
   }
   (await import("node:child_process")).execFileSync("sh", ["-ec", commands.join("\n")]);
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 120_000 });
+  const client = await cluster.connect({ timeoutMs: 120_000 });
   const quiet = await client.delegate("quiet", { keys: ["score"], autoResume: false });
   let [commitCount, rollbackCount] = [0, 0];
   setInterval(

@@ -1,9 +1,12 @@
 // docs/programs.md: "To replace the program of a running match, `revoke` it first."
 // The game server has auto_resume, which that page recommends. With --control it has not.
 import { readFileSync } from "node:fs";
-import { isControl, runCase, runCommand, sleep } from "../support/dev-cluster.mjs";
+import { createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the program is replaced", [], async ({ cluster, client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const module = readFileSync("crates/program/examples/race.wasm");
   const emptyCustomSection = Buffer.from([0, 2, 1, 97]);
   const program = await client.deployProgram(module);
@@ -13,8 +16,14 @@ await runCase("the program is replaced", [], async ({ cluster, client }) => {
     program,
     autoResume: !isControl,
   });
-  await runCommand(cluster, ["revoke", number]);
+  await cluster.runJsonCommand("client", "revoke", number);
   await sleep(1000);
-  const { error } = await runCommand(cluster, ["resume", number, "--program", replacement]);
-  return error ? [`${error.code}: ${error.message}`] : [];
+  const { error } = await cluster.runJsonCommand(
+    "client",
+    "resume",
+    number,
+    "--program",
+    replacement,
+  );
+  return createVerdict(error ? [`${error.code}: ${error.message}`] : [], "the program is replaced");
 });

@@ -6,7 +6,8 @@
 import { execFileSync } from "node:child_process";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
-import { isControl, runCase } from "../support/program-cluster.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const SOURCE = `
 use leasehold_program::{Context, Program, Result, export_program};
@@ -41,7 +42,9 @@ function computeDraw(state, distance) {
   return value ^ (value >> 31n);
 }
 
-await runCase(1, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   const directory = join(cluster.directory, "dealer");
   mkdirSync(join(directory, "src"), { recursive: true });
   writeFileSync(join(directory, "src/lib.rs"), SOURCE);
@@ -81,8 +84,8 @@ await runCase(1, async (cluster, client) => {
     const predicted = [6, 7, 8, 9, 10].map((distance) => computeDraw(state, distance) % 52n);
     predictedCount += Number(predicted.join() === (await game.read()).getValue("hand/bob").join());
   }
-  return [
-    predictedCount === 0,
-    `a player computed the opponent's private hand in ${predictedCount} of 20 deals`,
-  ];
+  return {
+    hasPassed: predictedCount === 0,
+    message: `a player computed the opponent's private hand in ${predictedCount} of 20 deals`,
+  };
 });

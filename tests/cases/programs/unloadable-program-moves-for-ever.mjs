@@ -1,15 +1,30 @@
 // A match that no executor can load "becomes resumable", and avoids the executors on which it failed.
 // Both executors' compiler processes get SIGKILL, as from the OOM killer. --control has only one executor.
-import {
-  assembleModule,
-  createLargeBody,
-  isControl,
-  listChildren,
-  runCase,
-  sleep,
-} from "../support/program-cluster.mjs";
+import fs from "node:fs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { assembleModule, createLargeBody } from "../support/modules.mjs";
 
-await runCase(isControl ? 1 : 2, async (cluster, client) => {
+/** Returns the process IDs of the children of `node`, which are its compilers. */
+function listChildren(node) {
+  try {
+    return fs
+      .readdirSync(`/proc/${node.pid}/task`)
+      .flatMap((task) =>
+        fs
+          .readFileSync(`/proc/${node.pid}/task/${task}/children`, "utf8")
+          .split(" ")
+          .filter(Boolean)
+          .map(Number),
+      );
+  } catch {
+    return [];
+  }
+}
+
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: isControl ? 1 : 2 });
+  const client = await cluster.connect();
   const program = await client.deployProgram(assembleModule([[0, 0x0b], createLargeBody(8000)]));
   setInterval(
     () =>
@@ -35,7 +50,10 @@ await runCase(isControl ? 1 : 2, async (cluster, client) => {
     const { executor, end } = await client.getDelegation("match");
     if ([...executors.values()].at(-1) !== executor) executors.set(executors.size, executor);
     if (end && end.continuation.type !== "successor")
-      return [true, `the match is ${end.continuation.type} after ${[...executors.values()]}`];
+      return {
+        hasPassed: true,
+        message: `the match is ${end.continuation.type} after ${[...executors.values()]}`,
+      };
   }
   console.log(
     cluster
@@ -45,5 +63,8 @@ await runCase(isControl ? 1 : 2, async (cluster, client) => {
   );
   if (executors.size < 3)
     throw new Error(`expected a move or an end, and saw only ${[...executors.values()]}`);
-  return [false, `the records are still locked, after delegations on ${[...executors.values()]}`];
+  return {
+    hasPassed: false,
+    message: `the records are still locked, after delegations on ${[...executors.values()]}`,
+  };
 });

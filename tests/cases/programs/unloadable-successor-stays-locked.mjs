@@ -4,47 +4,50 @@
 // --control drops nothing. --leader-only leaves the paths from the followers intact.
 import { randomBytes } from "node:crypto";
 import {
-  Cluster,
+  Transaction,
   getOption,
   getTime,
   hasFlag,
-  reportVerdict,
+  isControl,
+  runCase,
   sleep,
-  Transaction,
-} from "../support/bridge-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-const cluster = await Cluster.start({ executorCount: 2 });
-const [source, target] = cluster.executors;
-const client = cluster.createClient();
-const keys = Array.from({ length: getOption("records", 4) }, (_, index) => `unit/${index}`);
-const handle = await client.delegate("match", {
-  keys: ["score", ...keys],
-  executor: source.name,
-  transaction: keys.reduce(
-    (it, key) => it.put(key, randomBytes(getOption("value-bytes", 50000))),
-    new Transaction(),
-  ),
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 2, bridge: true });
+  const [source, target] = cluster.executors;
+  const client = cluster.bridge.createClient();
+  const keys = Array.from({ length: getOption("records", 4) }, (_, index) => `unit/${index}`);
+  const handle = await client.delegate("match", {
+    keys: ["score", ...keys],
+    executor: source.name,
+    transaction: keys.reduce(
+      (it, key) => it.put(key, randomBytes(getOption("value-bytes", 50000))),
+      new Transaction(),
+    ),
+  });
+  await (
+    await handle.apply(new Transaction().add("score", 1))
+  ).committed;
+  const maxBytes = getOption("max-bytes", 1400);
+  const voters = hasFlag("leader-only") ? [await cluster.findLeader()] : cluster.voters;
+  if (!isControl) cluster.bridge.dropPackets(voters, [target], `ip length > ${maxBytes}`);
+  await cluster.stopNode(source, "SIGTERM");
+  const startTime = getTime();
+  let result;
+  handle.apply(new Transaction().add("score", 1)).then(
+    () => (result ??= "served"),
+    () => {},
+  );
+  let info;
+  for (; !result && getTime() < startTime + 60; await sleep(200)) {
+    info = await client.getDelegation("match");
+    if (info.end) result ??= `writable (${info.end.reason})`;
+  }
+  const seconds = getTime() - startTime;
+  return {
+    hasPassed: seconds <= 15,
+    message: `${seconds.toFixed(1)} s after the move, the match is ${result ?? `neither served nor writable on ${info.executor}`}`,
+  };
 });
-await (
-  await handle.apply(new Transaction().add("score", 1))
-).committed;
-const maxBytes = getOption("max-bytes", 1400);
-const voters = hasFlag("leader-only") ? [await cluster.findLeader()] : cluster.voters;
-if (!hasFlag("control")) cluster.dropPackets(voters, [target], `ip length > ${maxBytes}`);
-await cluster.stopNode(source, "SIGTERM");
-const startTime = getTime();
-let result;
-handle.apply(new Transaction().add("score", 1)).then(
-  () => (result ??= "served"),
-  () => {},
-);
-let info;
-for (; !result && getTime() < startTime + 60; await sleep(200)) {
-  info = await client.getDelegation("match");
-  if (info.end) result ??= `writable (${info.end.reason})`;
-}
-const seconds = getTime() - startTime;
-reportVerdict(
-  seconds <= 15,
-  `${seconds.toFixed(1)} s after the move, the match is ${result ?? `neither served nor writable on ${info.executor}`}`,
-);

@@ -1,23 +1,17 @@
 // The ledger has already charged added records, and the executor counts them again as uncommitted growth.
 // A transaction that adds 100 bytes is then refused, although a third of the quota is free.
 // With `--control`, the delegation has the same records from its start.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  enterNamespace,
-  runMain,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
-enterNamespace();
 repeatUntilTriggered();
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
   await cluster.runCommand("admin", "quota", "client", "640KiB");
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const keys = Array.from({ length: 7 }, (_, index) => `inventory/${index}`);
   await Promise.all(
     keys.map((key) => client.write(new Transaction().put(key, new Uint8Array(60_000)))),

@@ -4,7 +4,9 @@
 // Direct writes fill the quota, the uplinks recover, and all growth commits.
 // `--control` starts all matches before any grows, so that the allowances are not divided again.
 import { randomBytes } from "node:crypto";
-import { Cluster, Transaction, connect, runMain } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
 const [MIB, LIMIT_MIB, ALLOWANCE_MIB] = [2 ** 20, 64, 64];
 const [MATCH_COUNT, RECORD_COUNT, VALUE_BYTES] = [110, 8, 60_000];
@@ -21,11 +23,11 @@ function ignoreQuotaError(error) {
   if (error.code !== "quota_exceeded") throw error;
 }
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
-  const links = await Promise.all(cluster.executors.map((it) => cluster.addLedgerProxies(it)));
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
+  const links = await Promise.all(cluster.executors.map((it) => addLedgerProxies(it)));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   await cluster.runCommand("admin", "quota", "--default", `${LIMIT_MIB}MiB`);
 
   const startMatches = ({ name: executor }) =>

@@ -1,13 +1,15 @@
 // Usage passes a quota by at most the executors' allowances, here at most 64 MiB.
 // Trigger: 300 finishes each credit 1,024 absent records. With --control, they put them under an owned prefix.
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MEBIBYTE = 1 << 20;
 
-await runCase("the principal stayed within its quota and the allowances", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const arena = await cluster.createPrincipal("arena", "write:arena/");
   await cluster.createPrincipal("lottery", "write:lottery/");
-  const lottery = await cluster.connect("lottery", { timeoutMs: 120_000 });
+  const lottery = await cluster.connect({ profileName: "lottery", timeoutMs: 120_000 });
   await cluster.runCommand("admin", "quota", "lottery", "1MiB");
   await cluster.runCommand("admin", "quota", "--chain", "80MiB");
 
@@ -51,5 +53,8 @@ await runCase("the principal stayed within its quota and the allowances", async 
   );
   const summary = `a principal with a quota of 1 MiB uses ${(usedBytes / MEBIBYTE).toFixed(1)} MiB (finishes: ${JSON.stringify(resultCounts)}), and another application's first write got ${otherResult}`;
   console.log(summary);
-  return usedBytes <= 65 * MEBIBYTE ? [] : [summary];
+  return createVerdict(
+    usedBytes <= 65 * MEBIBYTE ? [] : [summary],
+    "the principal stayed within its quota and the allowances",
+  );
 });

@@ -2,14 +2,15 @@
 // and change their records without growth. Each move charges the changed values again for 10 minutes, without
 // any check, so two rolling restarts triple the usage. After a crash, `resume` is then refused.
 // `--control` leaves the rolling restarts out.
-import { Cluster, Transaction, connect, runMain, waitUntil } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const [MIB, LIMIT_MIB, ALLOWANCE_MIB] = [2 ** 20, 64, 64];
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   await cluster.runCommand("admin", "quota", "--default", `${LIMIT_MIB}MiB`);
   const getUsedMib = async () =>
     Math.round(
@@ -42,9 +43,11 @@ await runMain(async (isControl) => {
   }
 
   const { executor: name, assignment } = await client.getDelegation("m0");
-  await cluster.stopNode(cluster.findNode(name), "SIGKILL");
-  await cluster.startNodes([cluster.findNode(name)]);
-  await waitUntil("the revert of m0", 20000, async () => (await client.getDelegation("m0")).end);
+  await cluster.stopNode(cluster.getNode(name), "SIGKILL");
+  await cluster.startNodes([cluster.getNode(name)]);
+  await waitUntil("the revert of m0", 20000, async () => (await client.getDelegation("m0")).end, {
+    retriesErrors: true,
+  });
   const refusal = await client.resume(assignment.number).then(
     () => null,
     (error) => error.message,

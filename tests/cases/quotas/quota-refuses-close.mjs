@@ -1,8 +1,10 @@
 // Deletes and closes continue at a limit, here one that is more than 16 MiB below the usage.
 // Trigger: the resumable delegation has a refund from a record of 256 bytes. With --control it has none.
-import { Transaction, isControl, runCase } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("a delete and a close continue at the quota", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   await Promise.all(
     Array.from({ length: 280 }, (_, index) =>
@@ -32,5 +34,5 @@ await runCase("a delete and a close continue at the quota", async (cluster) => {
       violations.push(`${name} got ${error.code}`),
     );
   }
-  return violations;
+  return createVerdict(violations, "a delete and a close continue at the quota");
 });

@@ -1,8 +1,10 @@
 // At a quota, only growth is refused.
 // Trigger: at a full quota, a finish pays 100 wallets that exist. With --control, it pays 10.
-import { Transaction, isControl, runCase, sleep } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("a finish that grows nothing succeeds at a full quota", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const wallets = Array.from({ length: 100 }, (_, index) => `wallet/${index}`);
   await owner.write(
@@ -19,8 +21,11 @@ await runCase("a finish that grows nothing succeeds at a full quota", async (clu
   const credits = wallets
     .slice(0, isControl ? 10 : 100)
     .reduce((it, key) => it.credit("pool", key, 1), new Transaction());
-  return match.finish(credits).then(
-    () => [],
-    (error) => [`the finish got ${error.code}: ${error.message}`],
+  return createVerdict(
+    match.finish(credits).then(
+      () => [],
+      (error) => [`the finish got ${error.code}: ${error.message}`],
+    ),
+    "a finish that grows nothing succeeds at a full quota",
   );
 });

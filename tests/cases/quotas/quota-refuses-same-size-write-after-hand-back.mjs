@@ -1,9 +1,12 @@
 // At a quota, a write that keeps or reduces a record's size gets quota_exceeded for 10 minutes
 // after its delegation was reverted, or finished on a successor.
 // With --control, both delegations finish on their first executor.
-import { Transaction, isControl, runCase, runCommand, sleep } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("writes that do not grow continue at the quota", [], async ({ cluster, client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const wallets = ["wallet/a", "wallet/b", "wallet/c", "wallet/d", "wallet/e", "wallet/f"];
   const initial = wallets.reduce((it, key) => it.add(key, 100), new Transaction());
   await client.write(initial.put("note", "x".repeat(1000)).put("filler", "x".repeat(60_000)));
@@ -17,7 +20,7 @@ await runCase("writes that do not grow continue at the quota", [], async ({ clus
     executor: first,
     autoResume: true,
   });
-  const quota = await runCommand(cluster, ["quota", "--default", "50KiB"], "admin.toml");
+  const quota = await cluster.runJsonCommand("admin", "quota", "--default", "50KiB");
   if (quota.error || !second) throw new Error(JSON.stringify(quota));
 
   if (isControl) await reverted.finish();
@@ -49,5 +52,5 @@ await runCase("writes that do not grow continue at the quota", [], async ({ clus
       violations.push(`${description} got ${error.code}`);
     });
   }
-  return violations;
+  return createVerdict(violations, "writes that do not grow continue at the quota");
 });

@@ -1,14 +1,8 @@
 // At a limit, "a write that keeps or reduces a record's size" continues.
 // For 10 minutes after a match that was moved, reverted or revoked, a transfer between its records is `quota_exceeded`.
 // --control finishes the match without the move.
-import {
-  GAME,
-  createDeployment,
-  isControl,
-  printCommand,
-  runCase,
-  runCommand,
-} from "../support/deployment.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { GAME, createDeployment, printCommand, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment();
@@ -23,7 +17,7 @@ await runCase(async () => {
   const transfer = await printCommand(`leasehold put --transfer wallet/ann wallet/bob 1 ${GAME}`);
   const reduction = await printCommand(`leasehold put wallet/ann x ${GAME}`);
   return {
-    isPassed: transfer.status === 0 && reduction.status === 0,
+    hasPassed: transfer.status === 0 && reduction.status === 0,
     message: `the exit status of a transfer is ${transfer.status}, and that of a write of a smaller value is ${reduction.status}`,
   };
 });

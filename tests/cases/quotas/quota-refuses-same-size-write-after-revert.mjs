@@ -4,13 +4,16 @@
 // moved by a drain and then finishes.
 import {
   Transaction,
+  createVerdict,
   isControl,
   runCase,
   sleep,
   waitUntil,
-} from "../support/principal-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("writes that do not grow a record continue at the quota", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const records = new Transaction()
     .add("wallet/ann", 100)
@@ -57,5 +60,5 @@ await runCase("writes that do not grow a record continue at the quota", async (c
       .write(transaction)
       .catch((error) => violations.push(`${description} got ${error.code} (${error.message})`));
   }
-  return violations;
+  return createVerdict(violations, "writes that do not grow a record continue at the quota");
 });

@@ -1,28 +1,18 @@
 // P4: the owner cannot reach the executor, and reports it. The revoke never follows.
 // By default the voters' syncs take 1.1 s, so blocks are over 1 s apart. With `--round-trip`, blocks are normal,
 // and the executor's round trip to the ledger is 1.7 s. `--control` uses 0.6 s for either.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  createLink,
-  editToml,
-  enterNamespace,
-  runMain,
-  sleep,
-  startProxy,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
+import { addLedgerProxies, createLink, startProxy } from "../support/proxies.mjs";
 
-enterNamespace();
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const [executor] = cluster.executors;
-  const [ledgerLink, clientLink] = [await cluster.addLedgerProxies(executor), createLink()];
+  const [ledgerLink, clientLink] = [await addLedgerProxies(executor), createLink()];
   const address = await startProxy(executor.address, clientLink);
   editToml(executor.config, (config) => (config.advertised_address = address));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["score"], autoResume: false });
   await (
     await game.apply(new Transaction().add("score", 1))
@@ -61,7 +51,7 @@ await runMain(async (isControl) => {
     "the end",
     60_000,
     async () => (await client.getDelegation(number)).end,
-    300,
+    { intervalMs: 300, retriesErrors: true },
   ).catch(() => null);
   const [lockedMs, blockCount] = [Date.now() - cutTime, (await getHeight()) - cutHeight];
   const revokeCount = cluster.searchLogs(/no writer reaches/).length;

@@ -2,15 +2,18 @@
 // way to replace a running match's program. The successor must stay active, and the handle continue on it.
 // With --control the successor is started by `Delegation.resume`, which cannot change the program.
 import {
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const game = await client.delegate("match", { keys: ["board"] });
   await game.apply(new Transaction().put("board", "e2e4"));
   await game.revoke();
@@ -29,8 +32,8 @@ await runCase([], async ({ client }) => {
   const result = describeResult(
     await settle(game.apply(new Transaction().put("board", "e7e5")), 5000),
   );
-  return [
-    revokedCount === 0 && result === "ok",
-    `${revokedCount} successors were revoked without a call; apply: ${result}`,
-  ];
+  return {
+    hasPassed: revokedCount === 0 && result === "ok",
+    message: `${revokedCount} successors were revoked without a call; apply: ${result}`,
+  };
 });

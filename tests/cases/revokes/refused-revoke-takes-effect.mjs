@@ -1,16 +1,19 @@
 // `revoke` on a handle that is closing fails with a `RefusedError`, which promises no effect. The
 // delegation must then stay active. With --control the handles have closed before `revoke` is called.
 import {
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
   waitUntil,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const checkRevoke = async (name, revoke) => {
     const result = await settle(revoke, 20_000);
     await sleep(3000);
@@ -22,10 +25,10 @@ await runCase([], async ({ client, createClient }) => {
   };
 
   const oldHolder = await client.delegate("fenced", { keys: ["board/1"] });
-  const otherServer = await createClient();
+  const otherServer = await cluster.connect();
   await oldHolder.apply(new Transaction().put("board/1", "e2e4"));
   await otherServer.attach("fenced");
-  await waitUntil("the fence", () => oldHolder.connectionState === "disconnected");
+  await waitUntil("the fence", 40_000, () => oldHolder.connectionState === "disconnected");
   if (isControl) await oldHolder.closed;
   const isFencedWrong = await checkRevoke("fenced", oldHolder.revoke());
 
@@ -38,5 +41,8 @@ await runCase([], async ({ client, createClient }) => {
   game.close();
   const isClosedWrong = await checkRevoke("closed", revoke);
   const wrongCount = Number(isFencedWrong) + Number(isClosedWrong);
-  return [wrongCount === 0, `${wrongCount} of 2 revokes were refused and took effect`];
+  return {
+    hasPassed: wrongCount === 0,
+    message: `${wrongCount} of 2 revokes were refused and took effect`,
+  };
 });

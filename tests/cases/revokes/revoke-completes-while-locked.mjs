@@ -2,19 +2,22 @@
 // resumable, and `Client.resume` has returned before `revoke` is called.
 // With --control, 1 s passes between the two calls, so the handle already knows the successor.
 import {
+  Transaction,
   describeResult,
   isControl,
-  recordEvents,
   runCase,
   settle,
   sleep,
-  Transaction,
   waitUntil,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { recordEvents } from "../support/delegations.mjs";
 
 const MATCH_COUNT = 8;
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const matches = await Promise.all(
     Array.from({ length: MATCH_COUNT }, async (_, index) => {
       const key = `item/${index}`;
@@ -23,7 +26,7 @@ await runCase([], async ({ cluster, client }) => {
     }),
   );
   cluster.signalNode("executor-1", "SIGKILL");
-  await waitUntil("the rollbacks", () =>
+  await waitUntil("the rollbacks", 40_000, () =>
     matches.every(({ events }) => events.some(({ type }) => type === "rolled_back")),
   );
   let lockedCount = 0;
@@ -37,8 +40,8 @@ await runCase([], async ({ cluster, client }) => {
     console.log(`revoke completed after ${elapsedMs} ms; write: ${describeResult(write)}`);
     if (write.error?.code === "delegated") lockedCount++;
   }
-  return [
-    lockedCount === 0,
-    `${lockedCount} of ${MATCH_COUNT} revokes completed while their records were locked`,
-  ];
+  return {
+    hasPassed: lockedCount === 0,
+    message: `${lockedCount} of ${MATCH_COUNT} revokes completed while their records were locked`,
+  };
 });

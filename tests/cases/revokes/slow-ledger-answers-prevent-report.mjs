@@ -1,26 +1,22 @@
 // The round trip between the only writer of a match and the ledger grows to 2.5 s, as behind a full queue on a slow
 // downlink. Then the writer loses its executor. It still reaches the ledger, so it must report the executor, and the
 // delegation must end within 15 s (P4). With --control the round trip is 0.3 s.
-import {
-  Transaction,
-  createDelayedNetwork,
-  createNetwork,
-  isControl,
-  loadProfile,
-  runCase,
-  sleep,
-} from "../support/client-cluster.mjs";
+import { Transaction, isControl, loadProfile, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createDelayedNetwork, createNetwork } from "../support/network.mjs";
 
 const MAX_LOCKED_MS = 15_000;
 const OBSERVATION_MS = 30_000;
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const ledgerLink = { roundTripMs: 0 };
   const createDelayedSocket = await createDelayedNetwork(cluster, client, ledgerLink);
-  const network = await createNetwork(cluster);
+  const network = await createNetwork(cluster.profilePath);
   const { ledgerUrls } = await loadProfile(cluster.profilePath);
   const ledgerPorts = ledgerUrls.map((url) => new URL(url).port);
-  const writer = await createClient({
+  const writer = await cluster.connect({
     createSocket: (url) =>
       (ledgerPorts.includes(new URL(url).port) ? createDelayedSocket : network.createSocket)(url),
   });
@@ -37,8 +33,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   const state = (await hasEnded()) ? "has ended" : "is still active";
   // The set-up fails unless the writer reaches the ledger.
   await writer.read(["score"]);
-  return [
-    lockedMs <= MAX_LOCKED_MS,
-    `${(lockedMs / 1000).toFixed(1)} s after its writer lost the executor, the delegation ${state}`,
-  ];
+  return {
+    hasPassed: lockedMs <= MAX_LOCKED_MS,
+    message: `${(lockedMs / 1000).toFixed(1)} s after its writer lost the executor, the delegation ${state}`,
+  };
 });

@@ -2,23 +2,26 @@
 // continues, and its executor dies later. The handle has `autoResume` and `replay`, so it must
 // resume the match and commit its applied transaction. `--control` leaves out the `revoke`.
 import {
-  createNetwork,
+  Transaction,
   describeResult,
   isControl,
   runCase,
   settle,
   sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createNetwork } from "../support/network.mjs";
 
 /** Exceeds the 30 s for which a handle repeats one request. */
 const PARTITION_MS = 34_000;
 /** Exceeds the validity of a signed transaction, which is 25 blocks. */
 const VALIDITY_MS = 11_000;
 
-await runCase(["--executors", "2"], async ({ cluster, client, createClient }) => {
-  const network = await createNetwork(cluster);
-  const server = await createClient({ createSocket: network.createSocket, timeoutMs: 10_000 });
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 2 });
+  const client = await cluster.connect();
+  const network = await createNetwork(cluster.profilePath);
+  const server = await cluster.connect({ createSocket: network.createSocket, timeoutMs: 10_000 });
   const game = await server.delegate("match/1", {
     keys: ["board"],
     autoResume: true,
@@ -43,8 +46,8 @@ await runCase(["--executors", "2"], async ({ cluster, client, createClient }) =>
   const outcome = await settle(applied.committed, 30_000);
   await sleep(3000);
   const { end } = await client.getDelegation("match/1");
-  return [
-    "value" in outcome && !end,
-    `the transaction's outcome is ${describeResult(outcome)}, and the match is ${end ? "not resumed" : "active"}`,
-  ];
+  return {
+    hasPassed: "value" in outcome && !end,
+    message: `the transaction's outcome is ${describeResult(outcome)}, and the match is ${end ? "not resumed" : "active"}`,
+  };
 });

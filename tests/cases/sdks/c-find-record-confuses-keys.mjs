@@ -2,9 +2,12 @@
 import { execFileSync } from "node:child_process";
 import { resolve } from "node:path";
 import { fileURLToPath } from "node:url";
-import { Transaction, isControl, runCase } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(1, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   const separator = isControl ? "-" : "\0";
   const refusal = await client
     .write(new Transaction().put("wallet/ann", "own").put(`wallet/ann${separator}x`, "foreign"))
@@ -12,7 +15,7 @@ await runCase(1, async (cluster, client) => {
       () => undefined,
       (error) => error,
     );
-  if (refusal?.code === "invalid") return [true, "the key is refused"];
+  if (refusal?.code === "invalid") return { hasPassed: true, message: "the key is refused" };
   if (refusal) throw refusal;
   const [program, library] = [`${cluster.directory}/program`, resolve("target/release")];
   const source = fileURLToPath(new URL("c-find-record-confuses-keys.c", import.meta.url));
@@ -25,8 +28,8 @@ await runCase(1, async (cluster, client) => {
     "-o",
     program,
   ]);
-  const value = execFileSync(program, [cluster.profile, String(separator.charCodeAt(0))], {
+  const value = execFileSync(program, [cluster.profilePath, String(separator.charCodeAt(0))], {
     encoding: "utf8",
   });
-  return [value === "own", `wallet/ann is "${value}", expected "own"`];
+  return { hasPassed: value === "own", message: `wallet/ann is "${value}", expected "own"` };
 });

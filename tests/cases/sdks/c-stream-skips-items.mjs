@@ -1,9 +1,12 @@
 // Threads read watches with `leasehold_call(stream, "next", timeout)` and repeat the call after a
 // timeout, while the main thread runs `leasehold_poll_event`. No block may be skipped.
 // With --control no thread runs `leasehold_poll_event`, and each process has one watch.
-import { compileProgram, isControl, runCase, runProgram } from "../support/client-cluster.mjs";
+import { compileProgram } from "../support/c-program.mjs";
+import { isControl, runCase, runProgram } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
   const program = await compileProgram(cluster, "c-stream-skips-items.c");
   let totalSkipped = 0;
   const runReader = async ([timeoutMs, watchCount]) => {
@@ -21,5 +24,8 @@ await runCase([], async ({ cluster }) => {
       [400, 16],
     ].map(runReader),
   );
-  return [totalSkipped === 0, `the watches skipped ${totalSkipped} blocks without the error gap`];
+  return {
+    hasPassed: totalSkipped === 0,
+    message: `the watches skipped ${totalSkipped} blocks without the error gap`,
+  };
 });

@@ -3,16 +3,14 @@
 // and the wallet must keep its balance. With --control the call is a `write`.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import {
-  compileProgram,
-  isControl,
-  once,
-  runCase,
-  sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { compileProgram } from "../support/c-program.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const program = await compileProgram(cluster, "c-timed-out-delegate-is-sent-later.c");
   await client.write(new Transaction().add("wallet", 100));
   const voters = cluster.nodes.filter((node) => node.role === "ledger");
@@ -26,14 +24,14 @@ await runCase([], async ({ cluster, client }) => {
   });
   if (!/^(outcome_unknown|unavailable) /.test(error)) throw new Error(`the error is ${error}`);
   await sleep(3000);
-  for (const { name } of voters) await cluster.restartNode(name);
+  for (const { name } of voters) cluster.startNode(name);
   await client.getHeight();
   await sleep(6000);
   const records = await client.read(["wallet", "pool"]);
   child.stdin.end();
   const balance = records.getInteger("wallet");
-  return [
-    balance === 100n,
-    `after the error ${error}, the wallet has ${balance} of 100, and the pool is ${records.getDelegation("pool") ? "locked" : "free"}`,
-  ];
+  return {
+    hasPassed: balance === 100n,
+    message: `after the error ${error}, the wallet has ${balance} of 100, and the pool is ${records.getDelegation("pool") ? "locked" : "free"}`,
+  };
 });

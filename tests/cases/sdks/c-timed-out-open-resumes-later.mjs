@@ -6,16 +6,14 @@ import { spawn } from "node:child_process";
 import { readFile, writeFile } from "node:fs/promises";
 import { createConnection, createServer } from "node:net";
 import { createInterface } from "node:readline";
-import {
-  compileProgram,
-  isControl,
-  once,
-  runCase,
-  sleep,
-  waitUntil,
-} from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { compileProgram } from "../support/c-program.mjs";
+import { isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(["--executors", "1"], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   const sockets = new Set();
   let isCut = false;
   let profile = await readFile(cluster.profilePath, "utf8");
@@ -39,22 +37,22 @@ await runCase(["--executors", "1"], async ({ cluster, client }) => {
   cluster.signalNode("executor-1", "SIGKILL");
   child.stdin.write("\n");
   const getMatch = () => client.getDelegation("match/1").catch(() => null);
-  await waitUntil("the revert", async () => (await getMatch())?.end, 14_000);
+  await waitUntil("the revert", 14_000, async () => (await getMatch())?.end);
   await sleep(2000);
   isCut = !isControl;
   if (isCut) sockets.forEach((socket) => socket.destroy());
   const { value: code } = await lines.next();
   if (code !== "outcome_unknown") throw new Error(`the error is ${code}`);
   await sleep(1000);
-  await cluster.restartNode("executor-1");
-  await waitUntil("a lease", async () => (await client.listLeases()).length > 0);
+  cluster.startNode("executor-1");
+  await waitUntil("a lease", 40_000, async () => (await client.listLeases()).length > 0);
   await sleep(1000);
   isCut = false;
   await sleep(8000);
   const { end, assignment } = await client.getDelegation("match/1");
   child.stdin.end();
-  return [
-    end !== null,
-    `after the error ${code}, delegation ${assignment.number} is ${end === null ? "active without a handle" : "resumable"}`,
-  ];
+  return {
+    hasPassed: end !== null,
+    message: `after the error ${code}, delegation ${assignment.number} is ${end === null ? "active without a handle" : "resumable"}`,
+  };
 });

@@ -3,9 +3,14 @@
 // (docs/c-sdk.md). With --control the voters run, and the call has time to complete.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import { compileProgram, isControl, once, runCase, sleep } from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { compileProgram } from "../support/c-program.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const program = await compileProgram(cluster, "c-timed-out-revoke-cannot-be-resolved.c");
   const child = spawn(program, [cluster.profilePath, isControl ? "30000" : "1000"], {
     stdio: ["pipe", "pipe", "inherit"],
@@ -21,14 +26,14 @@ await runCase([], async ({ cluster, client }) => {
   if (!isControl) signalVoters("SIGSTOP");
   child.stdin.write("\n");
   const code = await readLine();
-  if (isControl) return [code === "ok", `the revoke's result is ${code}`];
+  if (isControl) return { hasPassed: code === "ok", message: `the revoke's result is ${code}` };
   signalVoters("SIGCONT");
   child.stdin.write("\n");
   const resolution = await readLine();
   await sleep(3000);
   const { revokeHeight } = await client.getDelegation("match/1");
-  return [
-    resolution === (revokeHeight === null ? "no effect" : "receipt"),
-    `${code} was resolved as "${resolution}", and the revoke's height is ${revokeHeight}`,
-  ];
+  return {
+    hasPassed: resolution === (revokeHeight === null ? "no effect" : "receipt"),
+    message: `${code} was resolved as "${resolution}", and the revoke's height is ${revokeHeight}`,
+  };
 });

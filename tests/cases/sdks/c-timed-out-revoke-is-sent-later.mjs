@@ -3,9 +3,14 @@
 // the delegation must be unchanged. With --control the call is an `extend`.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import { compileProgram, isControl, once, runCase, sleep } from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { compileProgram } from "../support/c-program.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const program = await compileProgram(cluster, "c-timed-out-revoke-is-sent-later.c");
   const child = spawn(program, [cluster.profilePath, isControl ? "extend" : "revoke"], {
     stdio: ["pipe", "pipe", "inherit"],
@@ -22,15 +27,16 @@ await runCase([], async ({ cluster, client }) => {
   const code = await readLine();
   if (!/^(outcome_unknown|unavailable)$/.test(code)) throw new Error(`the error is ${code}`);
   await sleep(3000);
-  for (const { name } of voters) await cluster.restartNode(name);
+  for (const { name } of voters) cluster.startNode(name);
   await client.getHeight();
   await sleep(10_000);
   const after = await client.getDelegation("match/1");
   child.stdin.end();
-  return [
-    after.end === null &&
+  return {
+    hasPassed:
+      after.end === null &&
       after.revokeHeight === null &&
       after.terms.endHeight === before.terms.endHeight,
-    `after the error ${code}, the delegation is ${after.end === null ? "active" : "ended"}, and its end height went from ${before.terms.endHeight} to ${after.terms.endHeight}`,
-  ];
+    message: `after the error ${code}, the delegation is ${after.end === null ? "active" : "ended"}, and its end height went from ${before.terms.endHeight} to ${after.terms.endHeight}`,
+  };
 });

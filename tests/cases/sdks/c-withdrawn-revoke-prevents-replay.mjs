@@ -3,9 +3,13 @@
 // must resume and replay its transaction (docs/rust-sdk.md, Replay). With --control there is no revoke.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import { compileProgram, isControl, runCase } from "../support/client-cluster.mjs";
+import { compileProgram } from "../support/c-program.mjs";
+import { isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(["--executors", "2"], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 2 });
+  const client = await cluster.connect();
   const program = await compileProgram(cluster, "c-withdrawn-revoke-prevents-replay.c");
   const child = spawn(program, [cluster.profilePath, isControl ? "skip" : "revoke"], {
     stdio: ["pipe", "pipe", "inherit"],
@@ -34,8 +38,8 @@ await runCase(["--executors", "2"], async ({ cluster, client }) => {
   cluster.signalNode(leader.name, "SIGKILL");
   const outcome = await runStep();
   const { end, revokeHeight } = await client.getDelegation("match/1");
-  return [
-    outcome === "committed, read ok" && end === null,
-    `the transaction is ${outcome}; the delegation is ${end === null ? "active" : "not resumed"}, and its revoke height is ${revokeHeight}`,
-  ];
+  return {
+    hasPassed: outcome === "committed, read ok" && end === null,
+    message: `the transaction is ${outcome}; the delegation is ${end === null ? "active" : "not resumed"}, and its revoke height is ${revokeHeight}`,
+  };
 });

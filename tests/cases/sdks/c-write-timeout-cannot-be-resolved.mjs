@@ -2,9 +2,14 @@
 // `outcome_unknown` must have the `transaction_id` for `resolve_transaction`.
 // With --control the call's timeout is 35000 ms, above the client's.
 import { spawn } from "node:child_process";
-import { compileProgram, isControl, once, runCase, sleep } from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { compileProgram } from "../support/c-program.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const program = await compileProgram(cluster, "c-write-timeout-cannot-be-resolved.c");
   const child = spawn(program, [cluster.profilePath, isControl ? "35000" : "30000"], {
     timeout: 90_000,
@@ -22,8 +27,8 @@ await runCase([], async ({ cluster, client }) => {
   signalVoters("SIGCONT");
   await sleep(3000);
   const hasEffect = (await client.read(["wallet"])).getInteger("wallet") === 2n;
-  return [
-    code !== "outcome_unknown" || Boolean(transactionId),
-    `${code} with transaction_id ${transactionId ?? "absent"}; the write took effect: ${hasEffect}`,
-  ];
+  return {
+    hasPassed: code !== "outcome_unknown" || Boolean(transactionId),
+    message: `${code} with transaction_id ${transactionId ?? "absent"}; the write took effect: ${hasEffect}`,
+  };
 });

@@ -1,8 +1,11 @@
 // `ConflictError.records` must have the delegation's records, among them the changed key. Here that key
 // was added after the handle's last snapshot. With --control it is one of the original keys.
-import { isControl, runCase, settle, Transaction } from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase, settle } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const game = await client.delegate(
     "match",
     isControl ? { keys: ["board", "unit/1"] } : { keys: ["board"], prefixes: ["unit/"] },
@@ -15,8 +18,8 @@ await runCase([], async ({ client }) => {
   const { error } = await settle(game.resume(), 20_000);
   if (error?.code !== "resume_conflict") throw new Error(`resume gave ${error?.code}`);
   const isComplete = error.changedKeys.every((key) => error.records.keys.includes(key));
-  return [
-    isComplete,
-    `changedKeys is [${error.changedKeys}], and records has [${error.records.keys}]`,
-  ];
+  return {
+    hasPassed: isComplete,
+    message: `changedKeys is [${error.changedKeys}], and records has [${error.records.keys}]`,
+  };
 });

@@ -2,11 +2,13 @@
 // limit such as .NET sets in a container, so the SDK's thread gets an OutOfMemoryException. Whether its handler
 // can allocate depends on the limit, so the case tries several. With --control the heap has room.
 import { compileAssembly } from "../support/dotnet.mjs";
-import { isControl, runCase, runProgram } from "../support/client-cluster.mjs";
+import { isControl, runCase, runProgram } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const TRIAL_COUNT = 12;
 
-await runCase([], async ({ cluster }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
   const assembly = await compileAssembly(
     cluster,
     new URL("csharp-event-thread-failure-ends-process.cs", import.meta.url),
@@ -24,8 +26,8 @@ await runCase([], async ({ cluster }) => {
   const hasAborted = results.includes("sdk");
   if (!hasAborted && !results.includes(isControl ? "open" : "closed"))
     throw new Error(`the results are ${results}`);
-  return [
-    !hasAborted,
-    `${hasAborted ? "an" : "no"} exception left the SDK's thread and ended the process (${results})`,
-  ];
+  return {
+    hasPassed: !hasAborted,
+    message: `${hasAborted ? "an" : "no"} exception left the SDK's thread and ended the process (${results})`,
+  };
 });

@@ -1,9 +1,11 @@
 // docs/http-api.md: "A field without a value is `null`."
 // Trigger: a delegation without a program. With --control it has one.
 import { BUSY_PROGRAM } from "../support/busy-program.mjs";
-import { isControl, runCase } from "../support/principal-cluster.mjs";
+import { createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("delegations have the same fields with and without a program", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   const program = await owner.deployProgram(BUSY_PROGRAM);
   const getFields = async (name, options) => {
@@ -15,5 +17,8 @@ await runCase("delegations have the same fields with and without a program", asy
   const expected = await getFields("reference", { program });
   const actual = await getFields("match", isControl ? { program } : {});
   const missing = expected.filter((field) => !actual.includes(field));
-  return missing.length ? [`the delegation lacks the fields ${missing.join(", ")}`] : [];
+  return createVerdict(
+    missing.length ? [`the delegation lacks the fields ${missing.join(", ")}`] : [],
+    "delegations have the same fields with and without a program",
+  );
 });

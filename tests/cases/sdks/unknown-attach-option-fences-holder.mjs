@@ -1,10 +1,13 @@
 // `attach` with the unknown option `readOnly` must be refused, or must not fence the match's server.
 // --control passes `slot: null`, which claims no slot.
-import { isControl, runCase, Transaction } from "../support/client-cluster.mjs";
+import { Transaction, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const match = await client.delegate("match", { keys: ["score"] });
-  const observer = await createClient();
+  const observer = await cluster.connect();
   try {
     await observer.attach("match", isControl ? { slot: null } : { readOnly: true });
   } catch (error) {
@@ -14,7 +17,7 @@ await runCase([], async ({ client, createClient }) => {
     await match.apply(new Transaction().add("score", 1));
   } catch (error) {
     if (error.code !== "displaced") throw error;
-    return [false, "the server's handle is displaced"];
+    return { hasPassed: false, message: "the server's handle is displaced" };
   }
-  return [true, "the server keeps its slot"];
+  return { hasPassed: true, message: "the server keeps its slot" };
 });

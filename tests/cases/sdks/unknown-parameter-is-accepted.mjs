@@ -1,7 +1,9 @@
 // An unknown parameter is an error. With --control, only paths that take other parameters are tried.
-import { isControl, runCase } from "../support/principal-cluster.mjs";
+import { createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("every unknown parameter got 400", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const { height } = await cluster.getJson("/v1/leases");
   const violations = [];
   for (const path of isControl
@@ -10,5 +12,5 @@ await runCase("every unknown parameter got 400", async (cluster) => {
     const { status } = await cluster.getJson(`/v1/${path}?chainid=0000000000000000`);
     if (status !== 400) violations.push(`/v1/${path} with a misspelt chain_id got ${status}`);
   }
-  return violations;
+  return createVerdict(violations, "every unknown parameter got 400");
 });

@@ -1,27 +1,19 @@
 // The only other executor is in a distant region (a round trip of 260 ms to the primary
 // and to the ledger, without loss), and the delegation has `remoteStandby`. It never gets a standby.
 // `--control` uses a round trip of 80 ms.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  createLink,
-  editToml,
-  runMain,
-  sleep,
-  startProxy,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
+import { addLedgerProxies, createLink, startProxy } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const roundTripMs = isControl ? 80 : Number(process.env.ROUND_TRIP_MS ?? 260);
-  const cluster = await Cluster.create(2, ["--regions", "eu,au"]);
+  const cluster = await Cluster.create({ executorCount: 2, regions: "eu,au", genesis: {} });
   const [local, remote] = cluster.executors;
-  (await cluster.addLedgerProxies(remote)).delayMs = roundTripMs / 2;
+  (await addLedgerProxies(remote)).delayMs = roundTripMs / 2;
   const address = await startProxy(remote.address, { ...createLink(), delayMs: roundTripMs / 2 });
   editToml(remote.config, (config) => (config.advertised_address = address));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
 
   // The distant executor itself is healthy.
   const other = await client.delegate("other", { keys: ["other"], executor: remote.name });

@@ -1,15 +1,13 @@
 // A cordoned executor gets no new delegations. A rolling restart switches protected matches to it
 // if it is their standby and their region has no other executor, although another region has capacity.
 // --control cordons the executor before the matches start, so that it is no standby.
+import { isControl, runCase, waitUntil } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
   printCommand,
   readJson,
-  runCase,
   runCommand,
-  waitUntil,
 } from "../support/deployment.mjs";
 
 await runCase(async () => {
@@ -27,6 +25,7 @@ await runCase(async () => {
   );
   await waitUntil(
     "all matches are protected",
+    30_000,
     async () => isControl || (await listExecutors()).every((it) => it.unprotected_count === 0),
   );
   await runCommand("leasehold cordon executor-b-1 && deployment/manage restart executor-a");
@@ -34,5 +33,5 @@ await runCase(async () => {
   const count = (await listExecutors()).find(
     ({ name }) => name === "executor-b-1",
   ).delegation_count;
-  return { isPassed: count === 0, message: `the cordoned executor got ${count} delegations` };
+  return { hasPassed: count === 0, message: `the cordoned executor got ${count} delegations` };
 });

@@ -2,26 +2,19 @@
 // is full and another executor is empty. The standby then exceeds `capacity_bytes`, and refuses every
 // `add_keys`, also of the matches that it had before. `--control` uses matches without a standby.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
 const CAPACITY = 10;
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(3);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 3, genesis: {} });
   const [drained, small] = cluster.executors;
   editToml(small.config, (config) =>
     Object.assign(config, { capacity: CAPACITY, capacity_bytes: 1 << 20 }),
   );
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 10000 });
+  const client = await cluster.connect({ timeoutMs: 10000 });
   const startMatches = (executor, matchCount, standby) =>
     Promise.all(
       Array.from({ length: matchCount }, (_, index) => {

@@ -1,13 +1,14 @@
 // A handle follows successors, and `extend` moves the end until it is reached. An `extend` that
 // crosses a drain's move fails with `stale_delegation`, which means that the match has ended, although it
 // continues on the same handle with its old end. `--control` leaves out the drain.
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
   const [first] = cluster.executors;
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const games = await Promise.all(
     Array.from({ length: 40 }, (_, index) =>
       client.delegate(`m${index}`, { keys: [`m${index}`], executor: first.name }),

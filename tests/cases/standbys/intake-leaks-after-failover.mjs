@@ -3,20 +3,14 @@
 // executor never does. It stays idle and `serving`, but gets no new delegation or resume until it restarts.
 // `--control` pauses it after the burst instead.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const [first, second] = cluster.executors;
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 20000 });
+  const client = await cluster.connect({ timeoutMs: 20000 });
 
   // 70 matches of 480 KB and 80 of 30 KB, which the ledger divides between the executors.
   const keyLists = Array.from({ length: 150 }, (_, match) =>
@@ -52,7 +46,9 @@ await runMain(async (isControl) => {
 
   await cluster.stopNode(second, "SIGKILL");
   const lost = infos.find((info) => info.executor === second.name).assignment.number;
-  await waitUntil("the revert", 20000, async () => (await client.getDelegation(lost)).end);
+  await waitUntil("the revert", 20000, async () => (await client.getDelegation(lost)).end, {
+    retriesErrors: true,
+  });
   const describe = (promise) =>
     promise.then(
       () => "ok",

@@ -1,23 +1,16 @@
 // A group that fits its standby on another host keeps it.
 // executor-3, the only one on another host, has a capacity_bytes of 2 MiB and stands by for a tiny match of executor-1.
 // executor-2 then gets matches of 4 MiB, whose copy goes to executor-3 too. With --control, they have 1 MiB.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(3);
-  const small = cluster.findNode("executor-3");
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 3, genesis: {} });
+  const small = cluster.getNode("executor-3");
   cluster.setHost(small, "127.0.0.2");
   editToml(small.config, (config) => (config.capacity_bytes = 2 << 20));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const match = await client.delegate("tiny", {
     keys: ["tiny"],
     executor: "executor-1",

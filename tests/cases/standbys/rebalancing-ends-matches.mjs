@@ -2,15 +2,16 @@
 // has asked the busy one to move matches. Those matches end without a successor, also with `reassign`,
 // although their own executor is healthy and has capacity. `--control` leaves the idle executor running.
 import { BUSY_PROGRAM } from "../support/busy-program.mjs";
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const ROUND_BLOCKS = 20;
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const [busy, idle] = cluster.executors;
   await cluster.startNodes([...cluster.voters, busy]);
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const program = await client.deployProgram(BUSY_PROGRAM);
   const getUtilization = async () => (await client.listLeases())[0].utilizationPercent;
   const numbers = [];

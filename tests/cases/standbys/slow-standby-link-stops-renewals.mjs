@@ -3,17 +3,9 @@
 // expire, which the executor counts as checkpoints lost on the way to the ledger. It stops renewing its lease,
 // and stops the checkpoints of its other matches. `--control` leaves the link fast. `--ttl8` sets lease_ttl_blocks = 8.
 import { randomBytes } from "node:crypto";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  createLink,
-  editToml,
-  runMain,
-  sleep,
-  startProxy,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
+import { createLink, startProxy } from "../support/proxies.mjs";
 import { createRequire } from "node:module";
 import { resolve } from "node:path";
 
@@ -23,10 +15,10 @@ const RECORD_BYTES = Number(process.env.RECORD_BYTES ?? 60500);
 const RECORD_COUNT = Number(process.env.RECORD_COUNT ?? 8);
 const MATCH_COUNT = Number(process.env.MATCH_COUNT ?? 1);
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   if (process.argv.includes("--ttl8"))
-    editToml(cluster.genesis, ({ parameters }) => (parameters.lease_ttl_blocks = 8));
+    editToml(cluster.genesisPath, ({ parameters }) => (parameters.lease_ttl_blocks = 8));
   const [first] = cluster.executors;
   const link = { ...createLink(), upBytesPerS: isControl ? Infinity : LINK_BYTES_PER_S };
   const directAddresses = new Map();
@@ -39,7 +31,7 @@ await runMain(async (isControl) => {
   // Clients bypass the proxies.
   const createSocket = (url) =>
     new WebSocket(url.replace(/[\d.]+:\d+/, (address) => directAddresses.get(address) ?? address));
-  const client = await connect(cluster.profile, { createSocket });
+  const client = await cluster.connect({ createSocket });
   const startLarge = async (executor, index) => {
     const keys = Array.from(
       { length: RECORD_COUNT },

@@ -1,26 +1,18 @@
 // STB-8, P6: the only other executor is in a region with a round trip of ROUND_TRIP_MS (320) to the
 // primary, without loss, and the delegation has `remoteStandby`. It must get that standby, so that a
 // kill of the primary rolls nothing back. --control uses a round trip of 200 ms.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  createLink,
-  editToml,
-  runMain,
-  sleep,
-  startProxy,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
+import { createLink, startProxy } from "../support/proxies.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const roundTripMs = isControl ? 200 : Number(process.env.ROUND_TRIP_MS ?? 320);
-  const cluster = await Cluster.create(2, ["--regions", "eu,au"]);
+  const cluster = await Cluster.create({ executorCount: 2, regions: "eu,au", genesis: {} });
   const [local, remote] = cluster.executors;
   const address = await startProxy(remote.address, { ...createLink(), delayMs: roundTripMs / 2 });
   editToml(remote.config, (config) => (config.advertised_address = address));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const game = await client.delegate("match", {
     keys: ["score"],
     region: "eu",

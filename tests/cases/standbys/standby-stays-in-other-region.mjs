@@ -1,23 +1,17 @@
 // Region eu has two executors. After one restart of the second, new matches with
 // `remoteStandby` still get their standby in region us, and a failover takes them there although eu has
 // a usable executor. `--control` leaves out the restart.
-import {
-  Cluster,
-  connect,
-  editToml,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster, editToml } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(3);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 3, genesis: {} });
   const [first, second, remote] = cluster.executors;
   cluster.executors.forEach((it) =>
     editToml(it.config, (config) => (config.region = it === remote ? "us" : "eu")),
   );
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const startMatch = async (name) => {
     const game = await client.delegate(name, {
       keys: [name],

@@ -3,24 +3,24 @@
 // Long after its return, new matches on host A still get their standby on host A, so the loss of
 // that host rolls them back. `--control` leaves out the restart of host B.
 import {
-  Cluster,
   Transaction,
-  connect,
-  runMain,
+  isControl,
+  runCase,
   sleep,
   waitUntil,
   withTimeout,
-} from "../support/process-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const SETTLE_MS = 40000; // Five rounds of rebalancing.
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(4);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 4, genesis: {} });
   const [hostA, hostB] = [cluster.executors.slice(0, 2), cluster.executors.slice(2)];
   hostA.forEach((executor) => cluster.setHost(executor, "127.0.0.2"));
   hostB.forEach((executor) => cluster.setHost(executor, "127.0.0.3"));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const startMatches = async (prefix) => {
     const options = (index) => ({
       keys: [`${prefix}/${index}`],
@@ -47,7 +47,7 @@ await runMain(async (isControl) => {
   const games = await startMatches("new");
   await sleep(9000);
   const infos = await Promise.all(games.map((game) => client.getDelegation(game.number)));
-  const getHost = (name) => cluster.findNode(name).host;
+  const getHost = (name) => cluster.getNode(name).host;
   const hostACount = infos.filter((it) => getHost(it.executor) === hostA[0].host).length;
   const sameHostCount = infos.filter((it) => getHost(it.executor) === getHost(it.standby)).length;
   console.log(infos.map((it) => `${it.executor}>${it.standby}`).join(" "));

@@ -5,40 +5,44 @@
  * The rounds alternate between the standby and the primary.
  * With --control all connections stall together, for the same 8 s.
  */
-import { Cluster, hasFlag, reportVerdict, sleep } from "../support/bridge-cluster.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { startMatches, summarizeMatches } from "../support/bridge-matches.mjs";
 
 const ROUND_COUNT = 4;
-const cluster = await Cluster.start({ executorCount: 2 });
-const client = cluster.createClient();
-const matches = await startMatches(client, {
-  count: 10,
-  valueBytes: 100,
-  options: { executor: cluster.executors[0].name, standby: true },
-});
-let round = 0;
-for (; round < ROUND_COUNT && !summarizeMatches(matches).revertedCount; round++) {
-  for (
-    let attempt = 0;
-    attempt < 30 && (attempt < 3 || !matches.every((match) => match.handle.standby));
-    attempt++
-  )
+
+await runCase(async () => {
+  const cluster = await Cluster.start({ executorCount: 2, bridge: true });
+  const client = cluster.bridge.createClient();
+  const matches = await startMatches(client, {
+    count: 10,
+    valueBytes: 100,
+    options: { executor: cluster.executors[0].name, standby: true },
+  });
+  let round = 0;
+  for (; round < ROUND_COUNT && !summarizeMatches(matches).revertedCount; round++) {
+    for (
+      let attempt = 0;
+      attempt < 30 && (attempt < 3 || !matches.every((match) => match.handle.standby));
+      attempt++
+    )
+      await sleep(1000);
+    if (!matches.every((match) => match.handle.standby))
+      throw new Error("the standbys were not attached within 30 s");
+    const { executor } = await client.getDelegation(matches[0].number);
+    const faulty = cluster.executors.find((node) => (node.name === executor) === (round % 2 === 1));
+    const healers = [
+      cluster.bridge.dropPackets([faulty], isControl ? cluster.nodes : cluster.executors),
+    ];
     await sleep(1000);
-  if (!matches.every((match) => match.handle.standby))
-    throw new Error("the standbys were not attached within 30 s");
-  const { executor } = await client.getDelegation(matches[0].number);
-  const faulty = cluster.executors.find((node) => (node.name === executor) === (round % 2 === 1));
-  const healers = [
-    cluster.dropPackets([faulty], hasFlag("control") ? cluster.nodes : cluster.executors),
-  ];
-  await sleep(1000);
-  healers.push(cluster.dropPackets([faulty], cluster.ledgerNodes));
-  await sleep(7000);
-  healers.forEach((heal) => heal());
-  await sleep(3000);
-}
-const { revertedCount, text } = summarizeMatches(matches);
-reportVerdict(
-  revertedCount === 0,
-  `all matches had an attached standby; after ${round} rounds of delays at one executor: ${text}`,
-);
+    healers.push(cluster.bridge.dropPackets([faulty], cluster.ledgerNodes));
+    await sleep(7000);
+    healers.forEach((heal) => heal());
+    await sleep(3000);
+  }
+  const { revertedCount, text } = summarizeMatches(matches);
+  return {
+    hasPassed: revertedCount === 0,
+    message: `all matches had an attached standby; after ${round} rounds of delays at one executor: ${text}`,
+  };
+});

@@ -3,25 +3,26 @@
 // and uses the grant only once it has caught up, so it serves nothing for as long as the joins continue, and longer.
 // With `--standby` the match is served after the switch, but commits nothing. `--control` leaves the joins out.
 import {
-  Cluster,
   TIMEOUT,
   Transaction,
-  connect,
-  runMain,
+  isControl,
+  runCase,
   sleep,
   waitUntil,
   withTimeout,
-} from "../support/process-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { addLedgerProxies } from "../support/proxies.mjs";
 
 const [ROUND_TRIP_MS, JOIN_PERIOD_MS, LIMIT_MS] = [100, 66, 20000];
 const standby = process.argv.includes("--standby");
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const links = [];
-  for (const executor of cluster.executors) links.push(await cluster.addLedgerProxies(executor));
+  for (const executor of cluster.executors) links.push(await addLedgerProxies(executor));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const game = await client.delegate("lobby", {
     keys: ["score"],
     executor: cluster.executors[0].name,

@@ -2,15 +2,9 @@
 // An executor is drained while the programs of some of its matches fail. The new primary is killed
 // after the switch, while the ledger names the drained executor as the standby. A healthy match of
 // the same group, which has no program, must lose nothing. With --control no program fails.
-import {
-  Transaction,
-  assembleModule,
-  createLargeBody,
-  isControl,
-  runCase,
-  sleep,
-  waitUntil,
-} from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { assembleModule, createLargeBody } from "../support/modules.mjs";
 
 const KILL_DELAY_MS = Number(process.env.KILL_DELAY_MS ?? 200);
 // if (frame.slot == TIMER_SLOT && record 0 is present) unreachable
@@ -19,7 +13,9 @@ const BODY = [
   0x40, 0, 0x0b, 0x0b,
 ];
 
-await runCase(3, async (cluster, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 3 });
+  const client = await cluster.connect();
   const [drained, promoted, spare] = cluster.executors;
   // Without the spare executor, all matches get the same standby.
   await cluster.stopNode(spare, "SIGTERM");
@@ -38,12 +34,12 @@ await runCase(3, async (cluster, client) => {
     ),
   );
   await faulty[0].call("move");
-  await waitUntil("the standbys", () =>
+  await waitUntil("the standbys", 30_000, () =>
     [healthy, ...faulty].every((game) => game.standby === promoted.name),
   );
   await sleep(2000);
-  cluster.restartNode(spare);
-  await waitUntil("the spare's lease", async () =>
+  cluster.startNode(spare);
+  await waitUntil("the spare's lease", 30_000, async () =>
     (await client.listLeases()).some((lease) => lease.executor === spare.name && !lease.isDraining),
   );
 
@@ -85,8 +81,8 @@ await runCase(3, async (cluster, client) => {
   isRunning = false;
   cluster.searchLogs(/ERROR/, cluster.executors).forEach((line) => console.log(line));
   if (!standbyAtKill) throw new Error("expected a switch, and a standby at the time of the kill");
-  return [
-    rolledBackCount === 0,
-    `${rolledBackCount} applied transactions of the healthy match were rolled back`,
-  ];
+  return {
+    hasPassed: rolledBackCount === 0,
+    message: `${rolledBackCount} applied transactions of the healthy match were rolled back`,
+  };
 });

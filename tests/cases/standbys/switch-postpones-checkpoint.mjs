@@ -1,21 +1,15 @@
 // A checkpoint is due within the interval from the oldest uncommitted transaction. A switch
 // shortly before that starts the interval again, less 4 s. `--control` leaves out the drain.
-import {
-  Cluster,
-  Transaction,
-  connect,
-  runMain,
-  sleep,
-  waitUntil,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const INTERVAL_MS = 30000;
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   await cluster.startNodes();
   const [first] = cluster.executors;
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const game = await client.delegate("match", {
     keys: ["score"],
     standby: true,

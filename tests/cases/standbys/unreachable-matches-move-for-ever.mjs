@@ -4,27 +4,19 @@
 // With `--standby`, the running matches fail over, and new ones move in that way until `delegate` times out.
 // `--control` leaves out `reassign` or `standby`.
 import { execFileSync } from "node:child_process";
-import {
-  Cluster,
-  Transaction,
-  connect,
-  enterNamespace,
-  runMain,
-  sleep,
-  withTimeout,
-} from "../support/process-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-enterNamespace();
 const MATCH_COUNT = 40;
 const WAIT_MS = 60000;
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(4);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 4, genesis: {} });
   cluster.executors.forEach((executor, index) =>
     cluster.setHost(executor, index < 2 ? "127.0.0.2" : "127.0.0.3"),
   );
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const names = Array.from({ length: MATCH_COUNT }, (_, index) => `m${index}`);
   const option = process.argv.includes("--standby") ? "standby" : "reassign";
   const startMatch = (name) =>

@@ -3,19 +3,17 @@
 // `--control` inverts a bit in the middle of the file instead.
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
-import {
-  Cluster,
-  Transaction,
-  log,
-  pollUntil,
-  runCase,
-  waitUntil,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, log, pollUntil, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ snapshotIntervalBytes: 1 << 20 });
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+await runCase(async () => {
+  const cluster = await Cluster.create({
+    executorCount: 1,
+    snapshotIntervalBytes: 1 << 20,
+    mtu: 1500,
+  });
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   await Promise.all(
     Array.from({ length: 30 }, (_, index) =>
       client.write(new Transaction().put(`record/${index}`, randomBytes(60000))),
@@ -27,7 +25,7 @@ await runCase(async (isControl) => {
   const [node, emptyNode] = cluster.voters;
   const restartNode = async (target) => {
     if (cluster.isRunning(target)) await cluster.stopNode(target);
-    await cluster.startAll([target]);
+    await cluster.startNodes([target]);
   };
   // A restart drops the entries before the snapshot.
   await restartNode(node);
@@ -37,11 +35,11 @@ await runCase(async (isControl) => {
   fs.writeFileSync(file, isControl ? bytes : bytes.subarray(0, -1));
   let exitCount = 0;
   for (let round = 0; round < 3; round += 1) {
-    await cluster.runCommand("admin", "transfer-leadership", "--to", node.name);
+    await cluster.tryCommand("admin", "transfer-leadership", "--to", node.name);
     await waitUntil(
       `the leadership of ${node.name}`,
       10000,
-      async () => (await cluster.findLeader()) === node,
+      async () => (await cluster.findLeader(300)) === node,
     );
     await cluster.stopNode(emptyNode);
     fs.rmSync(emptyNode.data_dir, { recursive: true });

@@ -3,18 +3,20 @@
 // no block. --control changes no memory.
 import { randomBytes } from "node:crypto";
 import {
+  CHECKOUT,
   Transaction,
-  checkout,
   connect,
-  createDeployment,
   isControl,
+  runCase,
+  sleep,
+  waitUntil,
+} from "../support/case.mjs";
+import {
+  createDeployment,
   printCommand,
   readJson,
-  runCase,
   runCommand,
-  sleep,
   tryCommand,
-  waitUntil,
 } from "../support/deployment.mjs";
 
 const BALANCE = 999_999n;
@@ -33,13 +35,13 @@ async function corruptRecord(client, name) {
     await client.write(new Transaction().add(key, BALANCE));
     await sleep(1000);
     if (isControl) return true;
-    const script = `${checkout}/tests/cases/loads/change-memory.py`;
+    const script = `${CHECKOUT}/tests/cases/loads/change-memory.py`;
     await runCommand(`python3 ${script} ${pid} ${marker.toString("hex")}`);
     const url = `https://${name}.example.net:7100/v1/records?key=${key}`;
     const body = await runCommand(`curl -s --cacert deployment/monitoring/ca.pem '${url}'`);
     return Buffer.from(JSON.parse(body).records[0].value, "base64").readBigUInt64LE() !== BALANCE;
   };
-  await waitUntil(`the memory of ${name} has changed`, changeMemory, 120_000);
+  await waitUntil(`the memory of ${name} has changed`, 120_000, changeMemory);
   return key;
 }
 
@@ -63,13 +65,13 @@ await runCase(async () => {
     if ((await tryCommand(command)).stdout.trim().split("\n").length === VOTERS.length) return true;
     await client.write(new Transaction().put("wallet/padding", randomBytes(30_000)));
   };
-  await waitUntil("each voter has a new snapshot", hasNewSnapshots, 120_000);
+  await waitUntil("each voter has a new snapshot", 120_000, hasNewSnapshots);
   client.write(keys.reduce((all, key) => all.add(key, 1), new Transaction())).catch(() => {});
   const isDisputed = async () =>
     (await readJson("leasehold status --timeout 3s")).nodes?.some(
       (node) => node.agreement === "disputed",
     );
-  if (!isControl) await waitUntil("the state is disputed", isDisputed, 60_000);
+  if (!isControl) await waitUntil("the state is disputed", 60_000, isDisputed);
 
   await runCommand(`deployment/manage stop ${VOTERS.join(" ")}`);
   const intact = [];
@@ -85,7 +87,9 @@ await runCase(async () => {
     (error) => [error.code],
   );
   return {
-    isPassed: balances.every((it) => it === balances[0] && (it === BALANCE || it === BALANCE + 1n)),
+    hasPassed: balances.every(
+      (it) => it === balances[0] && (it === BALANCE || it === BALANCE + 1n),
+    ),
     message: `the balances of ${BALANCE} are read as ${balances}`,
   };
 });

@@ -4,13 +4,11 @@
 // --control leaves 64 MiB free.
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
+import { isControl, log, runCase } from "../support/case.mjs";
 import {
   GAME,
   createDeployment,
-  isControl,
-  log,
   printCommand,
-  runCase,
   runCommand,
   tryCommand,
 } from "../support/deployment.mjs";
@@ -57,7 +55,7 @@ await runCase(async () => {
   const installVoters = () => printCommand(`deployment/manage install ${VOTERS.join(" ")}`);
   if ((await installVoters()).status !== 0)
     return {
-      isPassed: false,
+      hasPassed: false,
       message: "the installation fails although the hosts have the import",
     };
   await runCommand(`deployment/manage wait ${VOTERS.join(" ")}`);
@@ -68,7 +66,7 @@ await runCase(async () => {
   const isInstalled = (await installVoters()).status === 0;
   if (isInstalled !== isControl)
     return {
-      isPassed: false,
+      hasPassed: false,
       message: `the second installation ${isInstalled ? "succeeds" : "fails"}`,
     };
   if (!isInstalled) await changeImports("truncate -s -1");
@@ -82,5 +80,5 @@ await runCase(async () => {
       "df -k /var/lib/leasehold; du -sk /etc/leasehold/.[a-z]* || true; tail -n 1 /var/lib/*.log",
     ),
   );
-  return { isPassed: status === 0, message: `a write after the installation prints: ${output}` };
+  return { hasPassed: status === 0, message: `a write after the installation prints: ${output}` };
 });

@@ -7,19 +7,20 @@
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import {
-  Cluster,
   Transaction,
+  isControl,
   log,
   pollUntil,
-  requestJson,
   runCase,
   runShell,
   sleep,
   waitUntil,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { requestJson } from "../support/http.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const pool = `${cluster.directory}/pool`;
   const getImagePath = (node) => `${pool}/${node.name}.img`;
   const mountDisk = (node) =>
@@ -42,8 +43,8 @@ await runCase(async (isControl) => {
       `cp -a ${node.data_dir}.old/. ${node.data_dir}; sync -f ${node.data_dir}; fstrim ${node.data_dir}`,
     );
   }
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   await client.write(new Transaction().put("record/first", "first"));
 
   // The remaining 20 KiB suffice for empty blocks.
@@ -71,7 +72,7 @@ await runCase(async (isControl) => {
       log(`${node.name} exited late`);
       cluster.startNode(node);
     };
-    await cluster.startAll(exited);
+    await cluster.startNodes(exited);
   }
   await write;
   log("the write was confirmed");

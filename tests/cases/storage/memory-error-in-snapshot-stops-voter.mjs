@@ -5,19 +5,16 @@
 // --control leaves the memory unchanged.
 import { randomBytes } from "node:crypto";
 import {
+  CHECKOUT,
   Transaction,
-  checkout,
   connect,
-  createDeployment,
   isControl,
   log,
-  printCommand,
-  readJson,
   runCase,
-  runCommand,
   sleep,
   waitUntil,
-} from "../support/deployment.mjs";
+} from "../support/case.mjs";
+import { createDeployment, printCommand, readJson, runCommand } from "../support/deployment.mjs";
 
 await runCase(async () => {
   await createDeployment({ executors: { a: "cores = 1" } });
@@ -27,7 +24,7 @@ await runCase(async () => {
     deployment/manage restart ${name}`);
   const client = await connect("deployment/profiles/game/profile.toml");
   const pid = await runCommand(`pgrep -f '^/usr/local/bin/leasehold ledger .*/${name}/'`);
-  const script = `${checkout}/tests/cases/loads/change-memory.py`;
+  const script = `${CHECKOUT}/tests/cases/loads/change-memory.py`;
   const readBalance = async () => {
     const url = `https://${name}.example.net:7100/v1/records?key=${key}`;
     const body = await runCommand(`curl -s --cacert deployment/monitoring/ca.pem '${url}'`);
@@ -35,27 +32,28 @@ await runCase(async () => {
   };
   let key;
   // The script can miss the record, so each attempt uses a new one.
-  await waitUntil("the memory has changed", async () => {
-    const marker = randomBytes(12);
-    key = `wallet/${randomBytes(4).toString("hex")}`;
-    await client.write(new Transaction().put(key, Buffer.concat([Buffer.alloc(8), marker])));
-    await client.write(new Transaction().add(key, 999_999));
-    await sleep(1000);
-    if (isControl) return true;
-    await runCommand(`python3 ${script} ${pid} ${marker.toString("hex")}`);
-    return (await readBalance()) !== 999_999n;
-  });
+  await waitUntil(
+    "the memory has changed",
+    30_000,
+    async () => {
+      const marker = randomBytes(12);
+      key = `wallet/${randomBytes(4).toString("hex")}`;
+      await client.write(new Transaction().put(key, Buffer.concat([Buffer.alloc(8), marker])));
+      await client.write(new Transaction().add(key, 999_999));
+      await sleep(1000);
+      if (isControl) return true;
+      await runCommand(`python3 ${script} ${pid} ${marker.toString("hex")}`);
+      return (await readBalance()) !== 999_999n;
+    },
+    { intervalMs: 200 },
+  );
 
   const readSnapshotSize = () =>
     runCommand(`stat -c %s hosts/${name}.example.net/state/leasehold/*/snapshot || echo 0`);
-  await waitUntil(
-    "the node has a new snapshot",
-    async () => {
-      await client.write(new Transaction().put("wallet/padding", randomBytes(30_000)));
-      return Number(await readSnapshotSize()) > 30_000;
-    },
-    60_000,
-  );
+  await waitUntil("the node has a new snapshot", 60_000, async () => {
+    await client.write(new Transaction().put("wallet/padding", randomBytes(30_000)));
+    return Number(await readSnapshotSize()) > 30_000;
+  });
   log(`${name} reads ${await readBalance()}, and the committed balance is 999999`);
   log((await readJson("leasehold status")).nodes.map((node) => node.agreement).join(" "));
 
@@ -70,8 +68,8 @@ await runCase(async () => {
   for (let attempt = 0; attempt < 3; attempt++) {
     await runCommand(`deployment/manage install ${target}`);
     if ((await printCommand(`deployment/manage wait ${target}`, 8000)).status === 0)
-      return { isPassed: true, message: `${target} is ready after a restart` };
+      return { hasPassed: true, message: `${target} is ready after a restart` };
   }
   const line = await runCommand(`tail -n 1 hosts/${target}.example.net/state/*.log`);
-  return { isPassed: false, message: `${target} exits at each of 3 starts: ${line}` };
+  return { hasPassed: false, message: `${target} exits at each of 3 starts: ${line}` };
 });

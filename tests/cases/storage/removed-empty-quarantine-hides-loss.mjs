@@ -3,23 +3,24 @@
 // docs/operations.md says. --control keeps the directories.
 import fs from "node:fs";
 import {
-  Cluster,
   Transaction,
+  isControl,
   log,
   pollUntil,
-  requestJson,
   runCase,
   sleep,
   waitUntil,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { requestJson } from "../support/http.mjs";
 
 const VALUE = "the committed value";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const corruptNodes = cluster.voters.slice(0, 3);
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   await client.write(new Transaction().put("wallet/ann", "first"));
   await sleep(1000);
   for (const node of cluster.voters.slice(3)) await cluster.stopNode(node, "SIGTERM");

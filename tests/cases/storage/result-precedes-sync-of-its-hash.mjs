@@ -5,18 +5,18 @@ import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
 import {
-  Cluster,
-  connect,
-  runMain,
-  sleep,
   TIMEOUT,
   Transaction,
+  isControl,
+  runCase,
+  sleep,
   waitUntil,
   withTimeout,
-} from "../support/process-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
-  const cluster = await Cluster.create(1);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   const library = `${cluster.directory}/disk-faults.so`;
   const source = fileURLToPath(new URL("../support/disk-faults.c", import.meta.url));
   execFileSync("cc", ["-shared", "-fPIC", "-o", library, source]);
@@ -26,19 +26,24 @@ await runMain(async (isControl) => {
     DISK_FAULT_DIRECTORY: cluster.directory,
     DISK_FAULT_FILE: "published-digest",
   };
-  cluster.voters.forEach((node) => (node.spawnOptions = { env }));
+  cluster.voters.forEach((node) => (node.environment = env));
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const readHashes = () =>
     cluster.voters.map((node) => fs.readFileSync(`${node.data_dir}/published-digest`)).join();
 
   if (!isControl) {
     fs.writeFileSync(`${cluster.directory}/stall`, "");
-    await waitUntil("every voter's sync blocks", 60_000, async () => {
-      const hashes = readHashes();
-      await sleep(5000);
-      return readHashes() === hashes;
-    });
+    await waitUntil(
+      "every voter's sync blocks",
+      60_000,
+      async () => {
+        const hashes = readHashes();
+        await sleep(5000);
+        return readHashes() === hashes;
+      },
+      { retriesErrors: true },
+    );
   }
   const oldHashes = readHashes();
   const result = await withTimeout(client.write(new Transaction().put("key", "value")), 20_000);

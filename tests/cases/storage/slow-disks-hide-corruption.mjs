@@ -2,26 +2,23 @@
 // the earlier `sync-mark`. One bit of the entry is then inverted in each log, and with --all-files wherever it is stored.
 // The ledger must stay down or keep the write. With --control no bit is inverted, and it must keep the write.
 import fs from "node:fs";
-import {
-  Cluster,
-  Transaction,
-  pollUntil,
-  requestJson,
-  runCase,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, pollUntil, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { enableDiskFaults } from "../support/disk-faults.mjs";
+import { requestJson } from "../support/http.mjs";
 
 // A sector's end can split the value, but not both of its halves.
 const HALF_VALUE = "a committed value";
 const VALUE = HALF_VALUE.repeat(2);
 const corruptsAllFiles = process.argv.includes("--all-files");
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  cluster.enableDiskFaults();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  enableDiskFaults(cluster);
   const slowNodes = cluster.voters.slice(0, 3);
   for (const node of slowNodes) node.environment.DISK_DELAY_MS = "200";
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   for (const node of slowNodes) fs.writeFileSync(`${node.faultDirectory}/delay`, "");
   for (const node of cluster.voters.slice(3)) await cluster.stopNode(node, "SIGTERM");
   for (let count = 0; count < 8; count++)

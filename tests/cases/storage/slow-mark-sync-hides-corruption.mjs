@@ -2,24 +2,20 @@
 // they lose power, which restores the earlier mark. One bit of the entry is then inverted on each.
 // The ledger must stay down or keep the write. With --control the syncs finish, so the marks are kept.
 import fs from "node:fs";
-import {
-  Cluster,
-  Transaction,
-  pollUntil,
-  requestJson,
-  runCase,
-  sleep,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, pollUntil, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { enableDiskFaults } from "../support/disk-faults.mjs";
+import { requestJson } from "../support/http.mjs";
 
 const VALUE = "the committed value";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
-  cluster.enableDiskFaults();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
+  enableDiskFaults(cluster);
   const corruptNodes = cluster.voters.slice(0, 3);
   for (const node of corruptNodes) node.environment.DISK_FAULT_FILE = "sync-mark";
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   await client.write(new Transaction().put("wallet/ann", "first"));
   for (const node of cluster.voters.slice(3)) await cluster.stopNode(node, "SIGTERM");
   // This write waits for any election.

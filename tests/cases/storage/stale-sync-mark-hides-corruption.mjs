@@ -4,21 +4,15 @@
 // voters and two that lag, the chain silently continues without a committed write instead of staying down.
 // `--last-sector` keeps the mark, and zeroes the log's last 4 KiB page. `--control` keeps the mark.
 import fs from "node:fs";
-import {
-  Cluster,
-  Transaction,
-  log,
-  pollUntil,
-  requestJson,
-  runCase,
-  sleep,
-} from "../support/firewall-cluster.mjs";
+import { Transaction, isControl, log, pollUntil, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { requestJson } from "../support/http.mjs";
 
 const VALUE = "the committed value";
 const zeroesLastSector = process.argv.includes("--last-sector");
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create();
+await runCase(async () => {
+  const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
   const corruptNodes = cluster.voters.slice(0, 3);
   // With -D the voter stays this process's child. The trace shows whether a power loss can undo the mark's last write.
   const getTracePath = (node) => `${cluster.directory}/${node.name}.trace`;
@@ -39,8 +33,8 @@ await runCase(async (isControl) => {
   }
   const countMarkSyncs = (node) =>
     fs.readFileSync(getTracePath(node), "utf8").split("/sync-mark>").length - 1;
-  await cluster.startAll(cluster.voters);
-  const client = await cluster.connectClient();
+  await cluster.startNodes(cluster.voters);
+  const client = await cluster.connect();
   await client.write(new Transaction().put("wallet/ann", "first"));
   await sleep(1000);
   for (const node of cluster.voters.slice(3)) await cluster.stopNode(node, "SIGTERM");

@@ -3,17 +3,22 @@
 // leader then restarts, and must recover too. `--delete` removes the file instead. `--control` leaves it intact.
 import fs from "node:fs";
 import {
-  Cluster,
   Transaction,
+  isControl,
   log,
   pollUntil,
   runCase,
   runShell,
   sleep,
-} from "../support/firewall-cluster.mjs";
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase(async (isControl) => {
-  const cluster = await Cluster.create({ snapshotIntervalBytes: 2 << 20 });
+await runCase(async () => {
+  const cluster = await Cluster.create({
+    executorCount: 1,
+    snapshotIntervalBytes: 2 << 20,
+    mtu: 1500,
+  });
   const [library, linkPath] = [
     `${cluster.directory}/unreadable.so`,
     `${cluster.directory}/unreadable`,
@@ -24,8 +29,8 @@ await runCase(async (isControl) => {
   cluster.voters.forEach(
     (node) => (node.environment = { LD_PRELOAD: library, UNREADABLE_FILE: linkPath }),
   );
-  await cluster.startAll();
-  const client = await cluster.connectClient();
+  await cluster.startNodes();
+  const client = await cluster.connect();
   const leader = await cluster.waitForLeader();
   const readLog = (node) => fs.readFileSync(node.log, "utf8").trim().split("\n");
   for (let round = 0; round < 30; round++) {

@@ -1,6 +1,7 @@
 /** Simple matches that write one record at a fixed rate, for the scripts that show one bug each. */
 import { randomBytes } from "node:crypto";
-import { fetchJson, getTime, Transaction, waitUntil } from "./bridge-cluster.mjs";
+import { Transaction, getTime, waitUntil } from "./case.mjs";
+import { fetchJson } from "./http.mjs";
 
 /** Resolves once every match is open, and has its standby if `options.standby` is set. */
 export async function startMatches(

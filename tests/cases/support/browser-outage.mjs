@@ -7,17 +7,19 @@ import {
   separateHosts,
   startBrowser,
 } from "./browser.mjs";
-import { Cluster, runCase, sleep } from "./firewall-cluster.mjs";
+import { isControl, runCase, sleep } from "./case.mjs";
+import { Cluster } from "./cluster.mjs";
+import { setRules } from "./firewall.mjs";
 
 const OUTAGE_SECONDS = 90;
 
 /** `pageHeaders` and `preparePage` are the trigger, which --control leaves out. */
 export const runOutageCase = (browser, { pageHeaders, preparePage }) =>
-  runCase(async (isControl) => {
-    const cluster = await Cluster.create();
+  runCase(async () => {
+    const cluster = await Cluster.create({ executorCount: 1, mtu: 1500 });
     separateHosts(cluster);
-    await cluster.startAll();
-    const owner = await cluster.connectClient();
+    await cluster.startNodes();
+    const owner = await cluster.connect();
     const game = await owner.delegate("match", { keys: ["score"] });
     const evaluate = await startBrowser(cluster, browser, {}, isControl ? {} : pageHeaders);
     if (!isControl) await preparePage?.(evaluate, cluster);
@@ -26,11 +28,9 @@ export const runOutageCase = (browser, { pageHeaders, preparePage }) =>
       game.issueToken(1, { rules: [{ allow: "increase", keys: ["score"] }] }),
     );
     await evaluate(measureApply, 5000);
-    cluster.setRules([
-      `meta skgid ${BROWSER_GROUP_ID} tcp dport != ${PAGE_PORT} reject with tcp reset`,
-    ]);
+    setRules([`meta skgid ${BROWSER_GROUP_ID} tcp dport != ${PAGE_PORT} reject with tcp reset`]);
     await sleep(OUTAGE_SECONDS * 1000);
-    cluster.setRules([]);
+    setRules([]);
     const latencyMs = await evaluate(measureApply, 70000);
     return {
       hasPassed: latencyMs < 6000,

@@ -4,7 +4,8 @@ import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
-import { waitUntil } from "./firewall-cluster.mjs";
+import { waitUntil } from "./case.mjs";
+import { replaceInFile } from "./cluster.mjs";
 
 /** nft recognizes the browser's sockets by this. */
 export const BROWSER_GROUP_ID = 62000;
@@ -30,7 +31,7 @@ export function separateHosts(cluster, getHostNumber = (node, index) => index + 
       `127.0.0.1:(${[node.peerPort ?? node.clientPort, node.clientPort, new URL(node.http).port].join("|")})`,
       "g",
     );
-    paths.forEach((config) => cluster.editConfig({ config }, pattern, `${node.host}:$1`));
+    paths.forEach((config) => replaceInFile(config, pattern, `${node.host}:$1`));
     node.http = node.http.replace("127.0.0.1", node.host);
   }
 }

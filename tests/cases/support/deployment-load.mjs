@@ -1,6 +1,6 @@
 // Matches with every feature, and a checker of acknowledged transactions and of the total of all balances.
 import fs from "node:fs";
-import { Transaction, checkout, log, sleep } from "./deployment.mjs";
+import { CHECKOUT, Transaction, log, sleep } from "./case.mjs";
 
 export const WALLET_COUNT = 50,
   BALANCE = 1_000_000n;
@@ -29,7 +29,7 @@ export class Load {
 
   async start(workerCount, tickCount) {
     this.program = await this.client.deployProgram(
-      fs.readFileSync(`${checkout}/crates/program/examples/race.wasm`),
+      fs.readFileSync(`${CHECKOUT}/crates/program/examples/race.wasm`),
     );
     for (let index = 0; index < workerCount; index++) {
       this.workers.push(

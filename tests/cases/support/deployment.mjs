@@ -1,26 +1,14 @@
-// Runs a deployment on the simulated hosts of tests/operations, in new mount, network and PID namespaces.
-// The working directory is a built checkout. Needs root, iproute2 and curl.
-import { spawn, spawnSync } from "node:child_process";
+// Runs a deployment on the simulated hosts of tests/operations. Importing this module creates their network,
+// and changes to a temporary working directory.
+import { spawn } from "node:child_process";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
-import { pathToFileURL } from "node:url";
+import { BINARY, CHECKOUT, log } from "./case.mjs";
 
-export const checkout = process.cwd();
-export const binary = path.join(checkout, "target/release/leasehold");
-export const isControl = process.argv.includes("--control");
-export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const importSdk = (file) =>
-  import(pathToFileURL(path.join(checkout, "clients/typescript/dist", file)));
-export const { Transaction, Client } = await importSdk("index.js");
-export const { connect, loadProfile } = await importSdk("node.js");
 export const GAME = "--profile deployment/profiles/game/profile.toml";
 export const ALL_NODES = "$(ls deployment/nodes)";
-const startTime = Date.now();
 let hostCount = 0;
-
-export const log = (...items) =>
-  console.log(`[${((Date.now() - startTime) / 1000).toFixed(1)} s]`, ...items);
 
 /** Runs a bash command, and returns its exit status and output. */
 export function tryCommand(command, timeoutMs = 150_000) {
@@ -57,16 +45,9 @@ export async function printCommand(command, timeoutMs) {
 export const readJson = async (command) =>
   JSON.parse((await tryCommand(`${command} --json`)).stdout);
 
-export async function waitUntil(description, predicate, timeoutMs = 30_000) {
-  for (const deadline = Date.now() + timeoutMs; Date.now() < deadline; await sleep(200)) {
-    if (await predicate()) return;
-  }
-  throw new Error(`timeout of ${timeoutMs} ms while waiting until ${description}`);
-}
-
 const callHostFunction = (call) =>
   runCommand(
-    `set -e; source ${checkout}/tests/operations/hosts.sh; nproc() { echo 1; }; ${call} >/dev/null`,
+    `set -e; source ${CHECKOUT}/tests/operations/hosts.sh; nproc() { echo 1; }; ${call} >/dev/null`,
   );
 export const startHost = (name) =>
   callHostFunction(`host_count=${hostCount++}; start_host ${name}.example.net`);
@@ -79,7 +60,7 @@ export async function createDeployment({
   executors = { a: "cores = 1", b: "cores = 1" },
   header = "",
   footer = "",
-  program = binary,
+  program = BINARY,
 } = {}) {
   await selectBinary(program);
   const voters = [1, 2, 3, 4, 5].map((number) => `ledger-${number}`);
@@ -118,44 +99,9 @@ export async function restoreBackup(restoreArguments) {
   return output;
 }
 
-/** `test` returns `{ isPassed, message }`. An exception is a failure of the set-up. */
-export async function runCase(test) {
-  if (!process.env.CASE_DIRECTORY) {
-    const directory = fs.mkdtempSync(path.join(os.tmpdir(), "leasehold-case-"));
-    const { status } = spawnSync(
-      "unshare",
-      [
-        "--mount",
-        "--net",
-        "--pid",
-        "--fork",
-        "--kill-child",
-        "--mount-proc",
-        "bash",
-        "-c",
-        '"$@"; exit $?',
-        "bash",
-        process.execPath,
-        ...process.argv.slice(1),
-      ],
-      { stdio: "inherit", env: { ...process.env, CASE_DIRECTORY: directory } },
-    );
-    if (process.env.KEEP_DIRECTORY) console.error(`kept ${directory}`);
-    else fs.rmSync(directory, { recursive: true, force: true });
-    process.exit({ 0: 0, 101: 1 }[status] ?? 2);
-  }
-  process.chdir(process.env.CASE_DIRECTORY);
-  for (const name of Object.keys(process.env)) if (/_proxy$/i.test(name)) delete process.env[name];
-  process.env.PATH = `${process.cwd()}/bin:${process.env.PATH}`;
-  process.env.LEASEHOLD_PROFILE = `${process.cwd()}/deployment/profiles/admin/profile.toml`;
-  try {
-    await callHostFunction("create_network");
-    await selectBinary(binary);
-    const { isPassed, message } = await test();
-    console.log(`${isPassed ? "PASS" : "FAIL"}: ${message}`);
-    process.exit(isPassed ? 0 : 101);
-  } catch (error) {
-    console.log(`ERROR: the set-up failed: ${error.stack}`);
-    process.exit(2);
-  }
-}
+process.chdir(fs.mkdtempSync(path.join(os.tmpdir(), "deployment-")));
+for (const name of Object.keys(process.env)) if (/_proxy$/i.test(name)) delete process.env[name];
+process.env.PATH = `${process.cwd()}/bin:${process.env.PATH}`;
+process.env.LEASEHOLD_PROFILE = `${process.cwd()}/deployment/profiles/admin/profile.toml`;
+await callHostFunction("create_network");
+await selectBinary(BINARY);

@@ -1,11 +1,11 @@
 // Builds the C# programs of cases. The .NET 8 SDK must be on the PATH: see scripts/find-dotnet.
 import { cp, writeFile } from "node:fs/promises";
-import { dirname, join, resolve } from "node:path";
-import { runProgram } from "./client-cluster.mjs";
+import { join, resolve } from "node:path";
+import { runProgram } from "./case.mjs";
 
 /** Compiles the C# file at `sourceUrl` with the checkout's SDK. Returns the path of the assembly. */
 export async function compileAssembly(cluster, sourceUrl) {
-  const directory = join(dirname(cluster.profilePath), "csharp");
+  const directory = join(cluster.directory, "csharp");
   await cp("clients/csharp", directory, {
     recursive: true,
     filter: (path) => !/\/(bin|obj)$/.test(path),

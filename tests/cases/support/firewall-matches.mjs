@@ -1,5 +1,6 @@
 /** A writer for one delegation, and a summary of what the ledger reverted. */
-import { Transaction, log, requestJson, sleep } from "./firewall-cluster.mjs";
+import { Transaction, log, sleep } from "./case.mjs";
+import { requestJson } from "./http.mjs";
 
 /** Applies `createTransaction()` every `periodMs`. Returns counters that it keeps updating. */
 export async function startMatch(

@@ -1,5 +1,6 @@
 /** Checks a recorded history against the ledger's final state. It exempts no revert: each is attributed to its faults. */
-import { fetchJson, sleep, waitUntil } from "./bridge-cluster.mjs";
+import { sleep, waitUntil } from "./case.mjs";
+import { fetchJson } from "./http.mjs";
 import { ENTRY_FEE, MAX_JOINS, WALLET_BALANCE } from "./history-workload.mjs";
 
 const isSubset = (marks, finalMarks) => marks.every((mark, id) => !mark || finalMarks[id]);
@@ -312,8 +313,11 @@ export async function checkHistory(workload, faults, blockTimes) {
     Array.from({ length: 16 }, async () => {
       for (let match; (match = queue.pop());) {
         match.lineage = await loadLineage(workload, match);
-        match.final = await waitUntil(`final read of ${match.name}`, 60000, () =>
-          workload.readMatch(match),
+        match.final = await waitUntil(
+          `final read of ${match.name}`,
+          60000,
+          () => workload.readMatch(match),
+          { retriesErrors: true },
         );
       }
     }),

@@ -2,7 +2,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { rmSync } from "node:fs";
-import { BINARY, getTime, runShell, sleep } from "./bridge-cluster.mjs";
+import { BINARY, getTime, runShell, sleep } from "./case.mjs";
 import { drawInteger, pickItem } from "./history-workload.mjs";
 
 const formatLoss = (percent) => `numgen random mod 100 < ${percent}`;
@@ -13,7 +13,7 @@ const shuffle = (items) =>
     .map((pair) => pair[1]);
 
 export function createFaults(cluster) {
-  const clients = cluster.clientHosts.slice(0, 5);
+  const clients = cluster.bridge.clientHosts.slice(0, 5);
   const peersByName = {
     all: [...cluster.nodes, ...clients],
     ledger: cluster.ledgerNodes,
@@ -34,7 +34,7 @@ export function createFaults(cluster) {
   };
   const reserveExecutor = (fault) => reserveNode(fault, cluster.executors);
   const reserveLedgerNode = async (fault) => {
-    const leader = await cluster.findLeader();
+    const leader = await cluster.findLeader(400);
     const node = reserveNode(fault, Math.random() < 0.7 ? [leader] : cluster.ledgerNodes);
     fault.isLeader = node === leader;
     return node;
@@ -46,7 +46,7 @@ export function createFaults(cluster) {
       direction: fault.direction ?? pickItem(["in", "out", "both"]),
     });
     const ends = [[node], peersByName[peers]];
-    return cluster.dropPackets(
+    return cluster.bridge.dropPackets(
       ...(fault.direction === "in" ? ends.reverse() : ends),
       condition,
       fault.direction === "both",
@@ -67,14 +67,20 @@ export function createFaults(cluster) {
   };
   const congestLink = async (fault, node) => {
     const direction = (fault.direction = pickItem(["in", "out"]));
-    const startBytes = cluster.getLinkBytes(node, direction);
+    const startBytes = cluster.bridge.getLinkBytes(node, direction);
     await sleep(1000);
-    fault.offeredKbit = Math.round((cluster.getLinkBytes(node, direction) - startBytes) / 125);
+    fault.offeredKbit = Math.round(
+      (cluster.bridge.getLinkBytes(node, direction) - startBytes) / 125,
+    );
     Object.assign(fault, {
       kbit: Math.max(128, Math.round(fault.offeredKbit * pickItem([0.05, 0.15, 0.3, 0.6]))),
       queueMs: pickItem([10, 50, 300, 1000]),
     });
-    await holdFault(fault, 18, cluster.limitRate(node, direction, fault.kbit, fault.queueMs));
+    await holdFault(
+      fault,
+      18,
+      cluster.bridge.limitRate(node, direction, fault.kbit, fault.queueMs),
+    );
   };
   const flapLink = async (fault, node, peers, getCondition, maxCutMs) => {
     fault.maxCutMs = maxCutMs;
@@ -135,7 +141,7 @@ export function createFaults(cluster) {
     executor_leader_link: async (fault) => {
       const [executor, leader] = [
         reserveExecutor(fault),
-        reserveNode(fault, [await cluster.findLeader()]),
+        reserveNode(fault, [await cluster.findLeader(400)]),
       ];
       Object.assign(fault, {
         condition: pickItem(["", "ip length > 1400", formatLoss(30), formatLoss(50)]),
@@ -145,7 +151,7 @@ export function createFaults(cluster) {
       await holdFault(
         fault,
         14,
-        cluster.dropPackets(...ends, fault.condition, fault.direction === "both"),
+        cluster.bridge.dropPackets(...ends, fault.condition, fault.direction === "both"),
       );
     },
     ledger_kill: async (fault) =>
@@ -183,7 +189,7 @@ export function createFaults(cluster) {
       holdFault(
         fault,
         pickItem([4, 8, 14, 28]),
-        cluster.dropPackets(
+        cluster.bridge.dropPackets(
           cluster.voters,
           peersByName[(fault.peers = pickItem(["all", "ledger"]))],
           "",
@@ -203,7 +209,7 @@ export function createFaults(cluster) {
       return holdFault(
         fault,
         14,
-        ...links.map(([source, target]) => cluster.dropPackets([source], [target])),
+        ...links.map(([source, target]) => cluster.bridge.dropPackets([source], [target])),
       );
     },
     ledger_loss: async (fault) =>

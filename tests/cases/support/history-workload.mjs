@@ -4,7 +4,8 @@
  */
 import { randomBytes } from "node:crypto";
 import { crc32 } from "node:zlib";
-import { fetchJson, getTime, sleep, Transaction } from "./bridge-cluster.mjs";
+import { Transaction, getTime, sleep } from "./case.mjs";
+import { fetchJson } from "./http.mjs";
 
 export const MAX_TRANSACTIONS = 700;
 export const WALLET_BALANCE = 1_000_000;
@@ -82,10 +83,10 @@ export class Workload {
   constructor(cluster, settings) {
     Object.assign(this, { cluster, settings });
     this.owners = [0, 1, 2].map((index) =>
-      cluster.createClient(index, { timeoutMs: index === 2 ? 6000 : 30000 }),
+      cluster.bridge.createClient(index, { timeoutMs: index === 2 ? 6000 : 30000 }),
     );
-    this.players = [3, 4].map((index) => cluster.createClient(index, { key: undefined }));
-    this.observer = cluster.createClient(7);
+    this.players = [3, 4].map((index) => cluster.bridge.createClient(index, { key: undefined }));
+    this.observer = cluster.bridge.createClient(7);
   }
 
   addViolation(promise, match, detail) {

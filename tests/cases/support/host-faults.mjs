@@ -1,11 +1,9 @@
-/** Matches with counters, and name servers, for the cases of reports/. */
+/** Matches with counters, and name servers. */
 import dgram from "node:dgram";
 import { once } from "node:events";
 import fs from "node:fs";
-import { Transaction, runShell, sleep } from "./firewall-cluster.mjs";
-
-export const withTimeout = (promise, timeoutMs, fallback) =>
-  Promise.race([promise, sleep(timeoutMs).then(() => fallback)]);
+import { Transaction, runShell, sleep, withTimeout } from "./case.mjs";
+import { replaceInFile } from "./cluster.mjs";
 
 /** Adds 1 to the record `name` every 50 ms. Returns counters that it keeps updating. */
 export async function startMatch(client, name, options = {}) {
@@ -62,8 +60,8 @@ export function overrideFile(cluster, target, contents) {
 export function useHostNames(cluster, configPath) {
   for (const voter of cluster.voters) {
     const ports = [voter.peerPort, voter.clientPort, new URL(voter.http).port].join("|");
-    cluster.editConfig(
-      { config: configPath },
+    replaceInFile(
+      configPath,
       new RegExp(`127.0.0.1:(${ports})",`, "g"),
       `${voter.name}.example.net:$1",`,
     );

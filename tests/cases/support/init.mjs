@@ -3,7 +3,7 @@ import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { BINARY } from "./process-cluster.mjs";
+import { BINARY } from "./case.mjs";
 
 export function runInit(options = [], wrapper = []) {
   const [program, ...rest] = [...wrapper, BINARY, "init", ...options];
@@ -14,7 +14,6 @@ export function runInit(options = [], wrapper = []) {
 /** Creates a deployment with an import of one record, and makes its parent the working directory. */
 export function createDeployment() {
   const directory = fs.mkdtempSync(join(tmpdir(), "leasehold-case-"));
-  process.on("exit", () => fs.rmSync(directory, { recursive: true, force: true }));
   process.chdir(directory);
   fs.writeFileSync("records.bin", "LSHDIMP\x01\x01\x00\x01\x00\x00\x00kv");
   const voters = JSON.stringify([1, 2, 3, 4, 5].map((number) => `ledger-${number}.example.net`));

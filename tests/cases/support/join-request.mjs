@@ -1,12 +1,7 @@
 // Submits an `AddKeys` through `POST /v1/transactions`, because a handle that has seen the end does not ask the ledger.
-import { resolve } from "node:path";
-import { pathToFileURL } from "node:url";
+import { connect, loadProfile } from "./case.mjs";
 import { Signer } from "./signing.mjs";
 import { encode, encodeBytes, encodeList } from "./wire.mjs";
-
-const { connect, loadProfile } = await import(
-  pathToFileURL(resolve("clients/typescript/dist/node.js"))
-);
 
 /** Returns the URL and the body of a request that adds match/seat to delegation 1, and moves 10 from wallet/ann to match/pool. */
 export async function createJoinRequest(profilePath) {

@@ -1,7 +1,8 @@
 /** Runs nginx in front of a cluster. NGINX names the program. */
 import { spawnSync } from "node:child_process";
 import fs from "node:fs";
-import { requestJson, waitUntil } from "./firewall-cluster.mjs";
+import { waitUntil } from "./case.mjs";
+import { requestJson } from "./http.mjs";
 
 export const PROXY_URL = "http://127.0.0.1:8088";
 /** The settings that nginx documents for WebSocket. */

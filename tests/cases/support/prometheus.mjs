@@ -1,6 +1,7 @@
 // Runs `prometheus`, or the program in $PROMETHEUS, with the deployment's configuration.
 import { spawn } from "node:child_process";
-import { runCommand, waitUntil } from "./deployment.mjs";
+import { waitUntil } from "./case.mjs";
+import { runCommand } from "./deployment.mjs";
 
 const queryApi = async (path) =>
   (await (await fetch(`http://127.0.0.1:9090/api/v1/${path}`)).json()).data;
@@ -28,8 +29,9 @@ export async function startPrometheus() {
   );
   await waitUntil(
     "Prometheus has scraped all nodes",
-    async () => (await querySeries("up == 1").catch(() => [])).length === 7,
     60_000,
+    async () => (await querySeries("up == 1").catch(() => [])).length === 7,
+    { intervalMs: 200 },
   );
 }
 
@@ -39,10 +41,8 @@ export async function listSilentAlerts(names, timeoutMs) {
     const firing = await listFiringAlerts();
     return names.filter((name) => !firing.includes(name));
   };
-  await waitUntil(
-    "the alerts fire",
-    async () => (await listSilent()).length === 0,
-    timeoutMs,
-  ).catch(() => {});
+  await waitUntil("the alerts fire", timeoutMs, async () => (await listSilent()).length === 0, {
+    intervalMs: 200,
+  }).catch(() => {});
   return listSilent();
 }

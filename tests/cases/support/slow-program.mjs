@@ -1,5 +1,5 @@
 // Assembles a program that follows pointers through its 7 MiB, at one unit of fuel per load.
-import { assembleModule } from "./program-cluster.mjs";
+import { assembleModule } from "./modules.mjs";
 
 const encodeSigned = (value) =>
   value < 64 ? [value] : [(value & 127) | 128, ...encodeSigned(value >> 7)];

@@ -1,7 +1,8 @@
 /** A cluster with TLS, and certificates from a second authority that stands for a public one. Needs openssl. */
 import fs from "node:fs";
 import https from "node:https";
-import { BINARY, Cluster, runShell, waitUntil } from "./firewall-cluster.mjs";
+import { runShell } from "./case.mjs";
+import { Cluster, replaceInFile } from "./cluster.mjs";
 
 /** Returns `{ status, body }`, with status 0 after an error. */
 export function requestText(url, options) {
@@ -24,17 +25,9 @@ export function requestText(url, options) {
 
 /** As `Cluster.create`, and continues its chain with `leasehold dev --tls`. No node runs afterwards. */
 export async function createTlsCluster({ executorCount = 1 } = {}) {
-  const cluster = await Cluster.create({ executorCount });
-  const logPath = `${cluster.directory}/dev-tls.log`;
-  const dev = cluster.spawnProcess(
-    [BINARY, "dev", "--dir", cluster.directory, "--executors", executorCount, "--tls"],
-    logPath,
-  );
-  await waitUntil("`leasehold dev --tls`", 60000, () =>
-    /^ready/m.test(fs.readFileSync(logPath, "utf8")),
-  );
-  dev.kill("SIGTERM");
-  await dev.exited;
+  const cluster = await Cluster.create({ executorCount, mtu: 1500 });
+  await cluster.startSupervisor(["--executors", executorCount, "--tls"]);
+  await cluster.stopSupervisor();
   for (const node of cluster.nodes) node.http = node.http.replace("http:", "https:");
   const ca = fs.readFileSync(`${cluster.directory}/tls/ca.pem`);
   // A name that no public certificate has selects the deployment's own.
@@ -62,7 +55,7 @@ export function enablePublicCertificates(cluster) {
       `\n[tls.public]\ncertificate = "${directory}/public/tls.crt"\nkey = "${directory}/public/tls.key"\n`,
     );
   for (const profile of ["client", "admin"])
-    cluster.editConfig({ config: `${directory}/${profile}.toml` }, "tls/ca.pem", "tls/both.pem");
+    replaceInFile(`${directory}/${profile}.toml`, "tls/ca.pem", "tls/both.pem");
 }
 
 let issuedCount = 0;

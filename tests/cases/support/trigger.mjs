@@ -1,5 +1,5 @@
 // Repetition of a case whose trigger races with a checkpoint.
-import { spawnSync } from "node:child_process";
+import { spawnIsolatedScript } from "./case.mjs";
 
 const MAX_ATTEMPT_COUNT = 20;
 const MISS_MESSAGE = "the attempt missed the trigger";
@@ -12,13 +12,12 @@ const MISS_MESSAGE = "the attempt missed the trigger";
 export function repeatUntilTriggered() {
   if (process.env.CASE_ATTEMPT) return;
   for (let attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
-    const { status, stdout } = spawnSync(process.execPath, process.argv.slice(1), {
-      env: { ...process.env, CASE_ATTEMPT: String(attempt) },
-      stdio: ["ignore", "pipe", "inherit"],
-      encoding: "utf8",
+    const { status, stdout } = spawnIsolatedScript({
+      environment: { CASE_ATTEMPT: String(attempt) },
+      stdout: "pipe",
     });
     process.stdout.write(stdout);
-    if (status !== 0 || !stdout.includes(MISS_MESSAGE)) process.exit(status ?? 2);
+    if (status !== 0 || !stdout.includes(MISS_MESSAGE)) process.exit(status);
   }
   console.log(`ERROR: all ${MAX_ATTEMPT_COUNT} attempts missed the trigger`);
   process.exit(2);

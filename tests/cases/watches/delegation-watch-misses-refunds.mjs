@@ -1,8 +1,11 @@
 // The watch of a delegation omits the credits that are held for its records, and the refunds and
 // credits of its abandonment. With --control, a watch of the records' prefix is used.
-import { Transaction, isControl, runCase, waitUntil } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the watch reports the held credit and the refund", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().add("wallet/ann", 100));
   const fees = [{ source: "wallet/ann", target: "pool", amount: 10 }];
   const game = await client.delegate("match/1", { keys: ["pool"], fees });
@@ -21,7 +24,7 @@ await runCase("the watch reports the held credit and the refund", [], async ({ c
   const violations = [];
   async function compareWithRead(event) {
     const records = await client.read(["pool"]);
-    await waitUntil("the watch passes the read", () => watchedHeight > records.height);
+    await waitUntil("the watch passes the read", 30_000, () => watchedHeight > records.height);
     const expected = describePool(records);
     if (watched !== expected)
       violations.push(`after ${event} the watch has ${watched}, and a read ${expected}`);
@@ -31,5 +34,5 @@ await runCase("the watch reports the held credit and the refund", [], async ({ c
   await game.revoke();
   await game.abandon();
   await compareWithRead("the abandonment");
-  return violations;
+  return createVerdict(violations, "the watch reports the held credit and the refund");
 });

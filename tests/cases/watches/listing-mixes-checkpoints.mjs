@@ -1,16 +1,12 @@
 // A listing must have each delegation's records as of one checkpoint. A match moves an amount between two
 // wallets, which lie on different pages of `leasehold list`. With --control both are on the first page.
 // --typescript lists with that SDK.
-import {
-  BINARY,
-  isControl,
-  runCase,
-  runProgram,
-  sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { BINARY, Transaction, isControl, runCase, runProgram, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const formatKey = (index) => `wallet/${String(index).padStart(5, "0")}`;
   const createBatch = (batch) =>
     Array.from({ length: 1000 }).reduce(
@@ -42,8 +38,8 @@ await runCase([], async ({ cluster, client }) => {
     totals.push(await sumBalances());
   clearInterval(timer);
   const wrongTotals = totals.filter((total) => total !== 5_000_000_000n);
-  return [
-    wrongTotals.length === 0,
-    `${wrongTotals.length} of ${totals.length} listings have a total other than 5000000000 ${wrongTotals.slice(0, 3).join(" ")}`,
-  ];
+  return {
+    hasPassed: wrongTotals.length === 0,
+    message: `${wrongTotals.length} of ${totals.length} listings have a total other than 5000000000 ${wrongTotals.slice(0, 3).join(" ")}`,
+  };
 });

@@ -1,11 +1,16 @@
 // docs/rust-sdk.md, Handles: "A restarted server calls list_delegations and attaches to each".
 // The server lists over 1,024 delegations while an executor drains. With --control, none drains.
-import { isControl, runCase, sleep, Transaction } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 4000;
 const LISTER_COUNT = 8;
 
-await runCase("every listing has each name once", [], async ({ cluster, client }) => {
+const PASS_MESSAGE = "every listing has each name once";
+
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const names = Array.from({ length: MATCH_COUNT }, (_, index) => `match/${index}`);
   for (const game of await Promise.all(
     names.map((name) => client.delegate(name, { keys: [name] })),
@@ -25,10 +30,10 @@ await runCase("every listing has each name once", [], async ({ cluster, client }
         }
       }),
     );
-    if (!isControl) await cluster.restartNode(executor);
+    if (!isControl) cluster.startNode(executor);
     await sleep(2000);
   }
-  if (longest.length === MATCH_COUNT) return [];
+  if (longest.length === MATCH_COUNT) return createVerdict([], PASS_MESSAGE);
   const activeCount = longest.filter(({ end }) => end === null).length;
   const errorCodes = await Promise.all(
     longest
@@ -40,7 +45,10 @@ await runCase("every listing has each name once", [], async ({ cluster, client }
       .map((result) => result.catch(({ code }) => code)),
   );
   const displacedCount = errorCodes.filter((code) => code === "displaced").length;
-  return [
-    `one listing has ${activeCount} active delegations for ${MATCH_COUNT} names, and attaching to each displaces ${displacedCount} of the server's own handles`,
-  ];
+  return createVerdict(
+    [
+      `one listing has ${activeCount} active delegations for ${MATCH_COUNT} names, and attaching to each displaces ${displacedCount} of the server's own handles`,
+    ],
+    PASS_MESSAGE,
+  );
 });

@@ -1,12 +1,13 @@
 // Each of WATCH_COUNT watches of one client must deliver blocks or report an error.
 // `--control` opens 1,000 watches, which one connection allows.
-import { Cluster, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runMain(async (isControl) => {
+await runCase({ ignoresRejections: true }, async () => {
   const watchCount = isControl ? 1000 : Number(process.env.WATCH_COUNT ?? 6000);
-  const cluster = await Cluster.create(1);
+  const cluster = await Cluster.create({ executorCount: 1, genesis: {} });
   await cluster.startNodes();
-  const client = await connect(cluster.profile);
+  const client = await cluster.connect();
   const { height } = await client.read(["wallet/0"]);
   const watches = Array.from({ length: watchCount }, () => ({ blockCount: 0 }));
   watches.forEach(async (watch, index) => {

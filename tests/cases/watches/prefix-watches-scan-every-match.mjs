@@ -4,7 +4,8 @@
 import { fork } from "node:child_process";
 import { once } from "node:events";
 import { availableParallelism } from "node:os";
-import { Cluster, Transaction, connect, runMain, sleep } from "../support/process-cluster.mjs";
+import { Transaction, connect, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 3000;
 const WATCHER_PROCESS_COUNT = Number(process.env.WATCHER_PROCESS_COUNT ?? 2);
@@ -39,8 +40,8 @@ if (process.argv[2] === "--watch") {
   process.exit(0);
 }
 
-await runMain(async () => {
-  const cluster = await Cluster.create(2);
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   // docs/performance.md sizes a ledger node at 8 cores, from which its number of watch threads follows.
   const coreCount = availableParallelism();
   if (coreCount > 8) {
@@ -50,7 +51,7 @@ await runMain(async () => {
     });
   }
   await cluster.startNodes();
-  const client = await connect(cluster.profile, { timeoutMs: 60000 });
+  const client = await cluster.connect({ timeoutMs: 60000 });
   const matches = await Promise.all(
     Array.from({ length: MATCH_COUNT }, async (_, match) => {
       const keys = [
@@ -68,15 +69,14 @@ await runMain(async () => {
     Array.from({ length: WATCHER_PROCESS_COUNT }, async (_, index) => {
       const child = fork(process.argv[1], [
         "--watch",
-        cluster.profile,
+        cluster.profilePath,
         index,
         ...process.argv.slice(2),
       ]);
-      cluster.children.add(child);
       return (await once(child, "message"))[0];
     }),
   );
-  const unrelatedClient = await connect(cluster.profile);
+  const unrelatedClient = await cluster.connect();
   const unrelated = { height: (await client.read(["wallet/0"])).height };
   (async () => {
     for await (const block of unrelatedClient.watch({ prefix: "wallet/" }, unrelated.height))

@@ -1,19 +1,16 @@
 // On a link with a round trip of 1.4 s, on which reads and writes work, a watch must deliver blocks or fail.
 // With --control the round trip is 1 s.
-import {
-  createDelayedNetwork,
-  describeResult,
-  isControl,
-  runCase,
-  settle,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { Transaction, describeResult, isControl, runCase, settle } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { createDelayedNetwork } from "../support/network.mjs";
 
 const DURATION_MS = 40_000;
 
-await runCase([], async ({ cluster, client, createClient }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const link = { roundTripMs: isControl ? 1000 : 1400 };
-  const spectator = await createClient({
+  const spectator = await cluster.connect({
     createSocket: await createDelayedNetwork(cluster, client, link),
   });
   await spectator.write(new Transaction().put("item/sword", "ann"));
@@ -25,8 +22,8 @@ await runCase([], async ({ cluster, client, createClient }) => {
   };
   const result = describeResult(await settle(countBlocks(), DURATION_MS));
   const expectedCount = (await client.getHeight()) - height;
-  return [
-    blockCount > expectedCount / 2,
-    `the watch delivered ${blockCount} of ${expectedCount} blocks, and is ${result}`,
-  ];
+  return {
+    hasPassed: blockCount > expectedCount / 2,
+    message: `the watch delivered ${blockCount} of ${expectedCount} blocks, and is ${result}`,
+  };
 });

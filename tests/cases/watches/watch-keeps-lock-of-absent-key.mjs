@@ -1,8 +1,18 @@
 // A watch reports why a credit is held. The target is absent, under an owned prefix.
 // The match is revoked and resumed. With --control, the target is present.
-import { Transaction, formatJson, isControl, runCase, waitUntil } from "../support/dev-cluster.mjs";
+import {
+  Transaction,
+  createVerdict,
+  formatJson,
+  isControl,
+  runCase,
+  waitUntil,
+} from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
-await runCase("the watch agrees with reads", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const key = "match/1/prize";
   await client.write(new Transaction().add("wallet/ann", 100).add(isControl ? key : "other", 1));
   const match = await client.delegate("match/1", { prefixes: ["match/1/"] });
@@ -21,7 +31,7 @@ await runCase("the watch agrees with reads", [], async ({ client }) => {
   const violations = [];
   async function compareWithRead(event) {
     const records = await client.read([key]);
-    await waitUntil("the watch passes the read", () => watchedHeight > records.height);
+    await waitUntil("the watch passes the read", 30_000, () => watchedHeight > records.height);
     if (watched !== describeRecord(records))
       violations.push(
         `after ${event} the watch has ${watched}, and a read ${describeRecord(records)}`,
@@ -33,5 +43,5 @@ await runCase("the watch agrees with reads", [], async ({ client }) => {
   await compareWithRead("the revoke");
   await match.resume();
   await compareWithRead("the resume");
-  return violations;
+  return createVerdict(violations, "the watch agrees with reads");
 });

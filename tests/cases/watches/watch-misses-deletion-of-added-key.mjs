@@ -2,14 +2,17 @@
 // A player joins a match with a potion, and one transaction then deletes the potion and raises the
 // health. A copy that is kept from a read and a watch, as that page describes, must equal a read.
 // With --control a checkpoint commits between the join and the transaction.
-import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/program-cluster.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 const KEYS = ["game/health", "game/potion"];
 
 repeatUntilTriggered();
-await runCase(1, async (_, client) => {
+await runCase({ ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start({ executorCount: 1 });
+  const client = await cluster.connect();
   await client.write(new Transaction().put("game/health", "10").put("game/potion", "full"));
   const game = await client.delegate("match", { keys: ["game/health"] });
   const initial = await client.read(KEYS);
@@ -42,7 +45,9 @@ await runCase(1, async (_, client) => {
   await sleep(2000);
 
   const records = await client.read(KEYS);
-  await waitUntil("the watches", () => copies.every((copy) => copy.height >= records.height));
+  await waitUntil("the watches", 30_000, () =>
+    copies.every((copy) => copy.height >= records.height),
+  );
   const expected = JSON.stringify(
     Object.fromEntries(KEYS.map((key) => [key, records.getText(key)])),
   );
@@ -52,8 +57,8 @@ await runCase(1, async (_, client) => {
       `watch ${JSON.stringify(copy.filter)} at height ${copy.height}: ${JSON.stringify(copy.values)}`,
     );
   const wrongCount = copies.filter((copy) => JSON.stringify(copy.values) !== expected).length;
-  return [
-    wrongCount === 0,
-    `${wrongCount} of ${copies.length} watches omitted the committed deletion of game/potion`,
-  ];
+  return {
+    hasPassed: wrongCount === 0,
+    message: `${wrongCount} of ${copies.length} watches omitted the committed deletion of game/potion`,
+  };
 });

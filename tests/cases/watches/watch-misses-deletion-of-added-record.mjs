@@ -1,12 +1,15 @@
 // A record that is added to a delegation, and deleted before the first checkpoint that covers the
 // addition, is never reported as changed. A copy that follows a watch then has the item twice.
 // With --control, another checkpoint covers the addition before the deletion.
-import { Transaction, isControl, runCase, waitUntil } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 repeatUntilTriggered();
-await runCase("both watches report the deletion of an added record", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const keys = ["item/ann/sword", "item/cy/sword"];
   await client.write(new Transaction().put("item/cy/sword", "sword-1"));
   const game = await client.delegate("match/1", { keys: ["item/ann/sword", "turn"] });
@@ -30,17 +33,20 @@ await runCase("both watches report the deletion of an added record", [], async (
   const { height } = await (await game.apply(move)).committed;
   if (!isControl && (await beforeJoin.committed).height !== height)
     reportMissedTrigger("a checkpoint preceded the deletion");
-  await waitUntil("the watches pass the commit", () =>
+  await waitUntil("the watches pass the commit", 30_000, () =>
     copies.every((it) => it.height >= height + 10),
   );
 
   const records = await client.read(keys);
   const expected = JSON.stringify(keys.map((key) => [key, records.getText(key)]));
   console.log(`read at height ${records.height}: ${expected}`);
-  return copies.flatMap(({ filter, values, height }) => {
-    const actual = JSON.stringify(keys.map((key) => [key, values.get(key)]));
-    return actual === expected
-      ? []
-      : [`the watch of ${JSON.stringify(filter)} has ${actual} at height ${height}`];
-  });
+  return createVerdict(
+    copies.flatMap(({ filter, values, height }) => {
+      const actual = JSON.stringify(keys.map((key) => [key, values.get(key)]));
+      return actual === expected
+        ? []
+        : [`the watch of ${JSON.stringify(filter)} has ${actual} at height ${height}`];
+    }),
+    "both watches report the deletion of an added record",
+  );
 });

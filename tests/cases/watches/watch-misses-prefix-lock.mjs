@@ -1,10 +1,13 @@
 // docs/http-api.md, Event streams: a watch has "the records whose value or lock changed".
 // A match that owns a prefix deletes a record and finishes. With --control it lists the key instead.
-import { isControl, runCase, Transaction } from "../support/dev-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 
 const KEY = "match/7/unit/1";
 
-await runCase("the copy has the lock that a read has", [], async ({ client }) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   await client.write(new Transaction().put(KEY, "archer"));
   let copy = await client.read([KEY]);
   const game = await client.delegate(
@@ -23,9 +26,12 @@ await runCase("the copy has the lock that a read has", [], async ({ client }) =>
   const [copyLock, actualLock] = [copy, actual].map(
     (records) => records.getDelegation(KEY)?.number ?? null,
   );
-  return copyLock === actualLock
-    ? []
-    : [
-        `after the finish, the copy's delegation of ${KEY} is ${copyLock}, and a read's is ${actualLock}`,
-      ];
+  return createVerdict(
+    copyLock === actualLock
+      ? []
+      : [
+          `after the finish, the copy's delegation of ${KEY} is ${copyLock}, and a read's is ${actualLock}`,
+        ],
+    "the copy has the lock that a read has",
+  );
 });

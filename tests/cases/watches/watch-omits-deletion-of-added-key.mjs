@@ -1,12 +1,14 @@
 // A copy that is kept by a read and a watch shows one whole checkpoint.
 // Trigger: an item joins a match, and moves to another key before the next checkpoint. With --control,
 // a checkpoint commits in between. No record is private, and nothing fails.
-import { Transaction, isControl, runCase, waitUntil } from "../support/principal-cluster.mjs";
+import { Transaction, createVerdict, isControl, runCase, waitUntil } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { startJoin } from "../support/pending-join.mjs";
 import { repeatUntilTriggered, reportMissedTrigger } from "../support/trigger.mjs";
 
 repeatUntilTriggered();
-await runCase("the watched copies equal the ledger", async (cluster) => {
+await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
+  const cluster = await Cluster.start();
   const owner = await cluster.connect();
   await owner.write(new Transaction().put("item/ann", "sword"));
   const match = await owner.delegate("match", { keys: ["item/bob", "tick"] });
@@ -60,12 +62,15 @@ await runCase("the watched copies equal the ledger", async (cluster) => {
     Object.values(copies).every(({ height }) => height > final.height),
   );
   const expected = final.records.map(({ key }) => key).join(" ");
-  return Object.entries(copies).flatMap(([name, { keys }]) => {
-    const actual = [...keys].sort().join(" ");
-    return actual === expected
-      ? []
-      : [
-          `three checkpoints later, the ${name} watch has the sword at [${actual}], and the ledger at [${expected}]`,
-        ];
-  });
+  return createVerdict(
+    Object.entries(copies).flatMap(([name, { keys }]) => {
+      const actual = [...keys].sort().join(" ");
+      return actual === expected
+        ? []
+        : [
+            `three checkpoints later, the ${name} watch has the sword at [${actual}], and the ledger at [${expected}]`,
+          ];
+    }),
+    "the watched copies equal the ledger",
+  );
 });
