@@ -5,7 +5,7 @@
 import dns from "node:dns/promises";
 import { isControl, log, pollUntil, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
-import { setRules } from "../support/firewall.mjs";
+import { OUTAGE_RULES, setRules } from "../support/firewall.mjs";
 import { startNameServers, useHostNames } from "../support/host-faults.mjs";
 
 await runCase(async () => {
@@ -32,7 +32,7 @@ await runCase(async () => {
       message: `${follower.name} ${hasPassed ? "rejoined" : "did not rejoin in 60 s"}: ${await cluster.describeNodes()}`,
     };
   }
-  setRules(["meta l4proto tcp drop"]);
+  setRules(OUTAGE_RULES);
   await sleep(3000);
   setRules([]);
   const write = await cluster.tryCommand("client", "put", "key", "1", "--timeout", "60s");

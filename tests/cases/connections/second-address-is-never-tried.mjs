@@ -4,7 +4,7 @@
 import fs from "node:fs";
 import { isControl, log, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
-import { setRules } from "../support/firewall.mjs";
+import { OUTAGE_RULES, setRules } from "../support/firewall.mjs";
 import { requestJson } from "../support/http.mjs";
 import { overrideFile, useHostNames } from "../support/host-faults.mjs";
 
@@ -30,7 +30,7 @@ await runCase(async () => {
   log(`fetch of ${url}/readyz: ${(await requestJson(`${url}/readyz`, 3000)).status}`);
   const read = await cluster.tryCommand("named", "get", "key", "--timeout", "15s");
   log(`\`get\` by host name exits with ${read.exitCode}: ${read.output}`);
-  setRules(["meta l4proto tcp drop"]);
+  setRules(OUTAGE_RULES);
   await sleep(3000);
   setRules(rules);
   const write = await cluster.tryCommand("client", "put", "key", "1", "--timeout", "45s");

@@ -17,7 +17,7 @@ await runCase({ ignoresRejections: true }, async () => {
     (config) => (port = config.client_listen.split(":")[1]),
   );
   execFileSync("nft", ["-f", "-"], {
-    input: `table ip faults { chain output { type filter hook output priority 0; tcp dport ${port} drop; }; }\n`,
+    input: `table ip faults { chain output { type filter hook output priority 0; th dport ${port} drop; udp sport ${port} drop; }; }\n`,
   });
   await (
     await game.apply(new Transaction().add("score", 1))

@@ -29,7 +29,8 @@ async function runAttempt(isControl) {
   const match = await startMatch(client, "match", ["counter"], 100);
   const cutExecutor = (nodes) =>
     setRules([
-      `meta skgid ${cluster.executors[0].groupId} tcp dport { ${nodes.map((node) => node.clientPort)} } drop`,
+      `meta skgid ${cluster.executors[0].groupId} th dport { ${nodes.map((node) => node.clientPort)} } drop`,
+      `udp sport { ${nodes.map((node) => node.clientPort)} } drop`,
       `tcp dport ${slowNode.peerPort} meta priority set 1:1`,
     ]);
   const waitForLag = (blockCount) =>

@@ -44,7 +44,8 @@ await runCase(async () => {
     ).committed;
   const executorAction = isControl ? "meta priority set 1:1" : "drop";
   setRules([
-    `meta skgid ${cluster.executors[0].groupId} tcp dport ${leader.clientPort} ${executorAction}`,
+    `meta skgid ${cluster.executors[0].groupId} th dport ${leader.clientPort} ${executorAction}`,
+    `udp sport ${leader.clientPort} ${executorAction}`,
   ]);
   await sleep(3000);
   for (let count = 0; count < 3; count += 1) await writeLargeMatch();

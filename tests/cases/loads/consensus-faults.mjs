@@ -296,7 +296,7 @@ await runCase(async () => {
         const clientRule = process.argv.includes("--cut-clients")
           ? `ip saddr 127.0.0.9 tcp dport ${new URL(targets[0].http).port} drop\n`
           : "";
-        return `${clientRule}meta skgid ${executor.groupId} tcp dport { ${targets.map((node) => node.clientPort)} } drop`;
+        return `${clientRule}meta skgid ${executor.groupId} th dport { ${targets.map((node) => node.clientPort)} } drop`;
       });
       setRules([...peerRules, ...executorRules]);
       await sleep(4000 + drawInteger(12000));
@@ -430,7 +430,7 @@ await runCase(async () => {
       const nodes = await drawVictims(drawItem([1, 2, 3, 4, 6, 6]));
       peerRules = nodes.flatMap((node) => [
         `meta skgid ${node.groupId} drop`,
-        `tcp dport { ${node.peerPort}, ${node.clientPort} } drop`,
+        `th dport { ${node.peerPort}, ${node.clientPort} } drop`,
       ]);
       setRules([...peerRules, ...executorRules]);
       const durationMs = 500 + drawInteger(9000);

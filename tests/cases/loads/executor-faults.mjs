@@ -303,7 +303,7 @@ await runCase({ ignoresRejections: true }, async () => {
     long_pause: (it) => cluster.pauseNode(it, 4000 + drawInteger(6000)),
     cut_ledger: (it) =>
       cutLinks(
-        [`meta skgid ${it.groupId} tcp dport { ${voterPorts} } drop`],
+        [`meta skgid ${it.groupId} th dport { ${voterPorts} } drop`],
         1000 + drawInteger(9000),
       ),
     cut_peers: (it) =>

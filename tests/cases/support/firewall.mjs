@@ -1,4 +1,7 @@
-/** Faults of the loopback interface. Rules select a node by `meta skgid`, with its `groupId`, or by its ports. */
+/**
+ * Faults of the loopback interface. Rules select a node by `meta skgid`, with its `groupId`, or by its ports.
+ * Use `th dport` rather than `tcp dport` for a voter's client port, where it also exchanges datagrams with executors.
+ */
 import { execFileSync } from "node:child_process";
 import { runShell } from "./case.mjs";
 
@@ -17,6 +20,9 @@ export function setRules(rules) {
   const input = `flush ruleset\ntable inet faults {\n${outputChain}\nchain input {\ntype filter hook input priority 0;\nmeta mark 7 drop\n}\n}\n`;
   execFileSync("nft", ["-f", "-"], { input });
 }
+
+/** Drops every packet but those of DNS. */
+export const OUTAGE_RULES = ["meta l4proto tcp drop", "udp sport != 53 udp dport != 53 drop"];
 
 /** Limits what `node` receives from its peers. It replaces the nft rules. */
 export function limitDownlink(cluster, node, megabitsPerSecond) {

@@ -134,7 +134,7 @@ export function createFaults(cluster) {
         fault,
         reserveExecutor(fault),
         "all",
-        () => `jhash tcp sport . tcp dport mod 4 seed ${1 + drawInteger(1e6)} != 0`,
+        () => `jhash th sport . th dport mod 4 seed ${1 + drawInteger(1e6)} != 0`,
         3000,
       ),
     executor_resets: (fault) => resetConnections(fault, reserveExecutor(fault)),

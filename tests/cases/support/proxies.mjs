@@ -1,8 +1,26 @@
 /** Proxies that delay, limit or cut the links between nodes. */
+import dgram from "node:dgram";
 import { once } from "node:events";
 import net from "node:net";
 import { sleep } from "./case.mjs";
 import { editToml } from "./cluster.mjs";
+
+/** Relays the datagrams that arrive at the port of the TCP `server` to `targetAddress`, and their replies back. */
+async function relayDatagrams(server, targetAddress, link) {
+  const [targetHost, targetPort] = targetAddress.split(":");
+  const createSocket = () => dgram.createSocket("udp4").on("error", () => {});
+  const [listener, upstreams] = [createSocket(), new Map()];
+  const transmit = (send) => setTimeout(() => link.isCut || send(), link.delayMs);
+  listener.on("message", (request, { address, port }) => {
+    const sender = `${address}:${port}`;
+    if (!upstreams.has(sender)) {
+      const forwardReply = (reply) => transmit(() => listener.send(reply, port, address));
+      upstreams.set(sender, createSocket().on("message", forwardReply));
+    }
+    transmit(() => upstreams.get(sender).send(request, Number(targetPort), targetHost));
+  });
+  await once(listener.bind(server.address().port, server.address().address), "listening");
+}
 
 /** Returns the settings and the counters of a link. Its rates apply to each connection. */
 export function createLink() {
@@ -45,7 +63,7 @@ async function forwardBytes(source, target, link, direction) {
   target.end();
 }
 
-/** Returns the proxy's address. */
+/** Returns the proxy's address. The delay and the cut of `link` apply to datagrams too. */
 export async function startProxy(address, link, proxyHost = "127.0.0.1") {
   const [host, port] = address.split(":");
   const server = net.createServer({ noDelay: true }, async (inbound) => {
@@ -57,6 +75,7 @@ export async function startProxy(address, link, proxyHost = "127.0.0.1") {
     forwardBytes(outbound, inbound, link, "down");
   });
   await once(server.listen(0, proxyHost), "listening");
+  await relayDatagrams(server, address, link);
   return `${proxyHost}:${server.address().port}`;
 }
 
