@@ -22,7 +22,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
     .slice(0, isControl ? 10 : 100)
     .reduce((it, key) => it.credit("pool", key, 1), new Transaction());
   return createVerdict(
-    match.finish(credits).then(
+    await match.finish(credits).then(
       () => [],
       (error) => [`the finish got ${error.code}: ${error.message}`],
     ),
