@@ -69,7 +69,9 @@ impl Cluster {
         options.binary = std::path::absolute(&options.binary)?;
         options.directory = std::path::absolute(&options.directory)?;
         let directory_lock = lock_directory(&options.directory)?;
-        let ports = PortRange::reserve(options.base_port, layout::count_ports(&options) as u16)?;
+        let mut ports =
+            PortRange::reserve(options.base_port, layout::count_ports(&options) as u16)?;
+        ports.release_locks(layout::list_probe_port_indexes(&options));
         let runtime = BackgroundRuntime::start()?;
         let mut network = ProxyNetwork::start()?;
         network.delays = options.link_delays.clone().into();

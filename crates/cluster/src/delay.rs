@@ -28,6 +28,12 @@ impl LinkDelay {
         self.byte_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the delay of a datagram.
+    pub(crate) fn record_datagram(&self, byte_count: usize) -> Duration {
+        self.byte_count.fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.duration
+    }
+
     /// Copies `input` until it ends. Later bytes do not wait for the delay of earlier ones.
     pub(crate) async fn copy_bytes(
         &self,

@@ -45,6 +45,12 @@ pub fn count_ports(options: &ClusterOptions) -> usize {
     3 * options.get_ledger_count() + 2 * options.executor_count
 }
 
+/// Those of the voters' addresses for clients.
+pub fn list_probe_port_indexes(options: &ClusterOptions) -> std::ops::Range<usize> {
+    let first_index = Service::Client as usize * options.get_ledger_count();
+    first_index..first_index + VOTER_COUNT
+}
+
 pub fn get_profile_path(directory: &Path, principal: &str) -> PathBuf {
     directory.join(format!("{principal}.toml"))
 }

@@ -1,6 +1,7 @@
 //! Runs local clusters of real processes with injected faults.
 
 mod cluster;
+mod datagram_proxy;
 mod delay;
 mod faults;
 mod layout;

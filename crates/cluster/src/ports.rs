@@ -1,7 +1,8 @@
 //! Reserves a range of loopback ports, so that many clusters can run on one machine.
 //!
 //! A port must stay free while its node is down. So ranges lie below the ephemeral ports, and a
-//! cluster holds the UDP ports with the same numbers as locks against other clusters.
+//! cluster holds the UDP ports with the same numbers as locks against other clusters. Voters need
+//! theirs for probes, but no range can overlap only those.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -16,7 +17,7 @@ const MAX_ATTEMPTS: usize = 200;
 
 pub struct PortRange {
     base_port: u16,
-    _locks: Vec<UdpSocket>,
+    locks: Vec<Option<UdpSocket>>,
 }
 
 impl PortRange {
@@ -40,14 +41,20 @@ impl PortRange {
         let locks = (base_port + 1..=last_port)
             .map(|port| {
                 UdpSocket::bind((Ipv4Addr::LOCALHOST, port))
+                    .map(Some)
                     .with_context(|| format!("port {port} is in use"))
             })
             .collect::<Result<_>>()?;
-        let range = Self { base_port, _locks: locks };
+        let range = Self { base_port, locks };
         for index in 0..usize::from(port_count) {
             leasehold_net::bind_socket(range.get_address(index), false)?;
         }
         Ok(range)
+    }
+
+    /// Frees the UDP ports at `indexes`, which must be in the interior of the range.
+    pub fn release_locks(&mut self, indexes: Range<usize>) {
+        self.locks[indexes].fill_with(|| None);
     }
 
     pub fn get_address(&self, index: usize) -> SocketAddr {

@@ -1,4 +1,4 @@
-//! TCP proxies that partition the network silently, or degrade one link.
+//! Proxies that partition the network silently, or degrade one link.
 //!
 //! A blocked direction forwards nothing, not even the end of the connection. What was sent
 //! meanwhile arrives after the partition heals, as it would by retransmission.
@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::net::tcp::WriteHalf;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::datagram_proxy::{bind_sockets, forward_datagrams};
 use crate::proxy_threads::ProxyThreads;
 use crate::{LinkDelay, MAX_EXECUTOR_COUNT, NodeId};
 
@@ -53,6 +54,10 @@ fn identify_executor(host: IpAddr) -> Option<Endpoint> {
 pub type Direction = (Endpoint, Endpoint);
 /// The number of partitions that block each direction.
 type BlockCounts = HashMap<Direction, usize>;
+
+fn is_open(counts: &BlockCounts, direction: Direction) -> bool {
+    counts.get(&direction).is_none_or(|&count| count == 0)
+}
 
 /// Heals when it is dropped. Partitions may overlap.
 #[must_use = "the partition heals when this value is dropped"]
@@ -153,14 +158,16 @@ impl ProxyNetwork {
         let mut get_next_thread = self.threads.cycle_handles(proxied.len() / 2);
         let listener_thread = get_next_thread();
         let _context = listener_thread.enter();
-        let socket = leasehold_net::bind_socket((Ipv4Addr::LOCALHOST, 0).into(), false)?;
-        let listener = TcpListener::from_std(socket)?;
+        let (listener, datagram_socket) = bind_sockets()?;
         let address = listener.local_addr()?;
         let faults = proxied.entry(link).or_default().clone();
         proxied.entry((link.1, link.0)).or_insert_with(|| faults.clone());
         let block_counts = self.block_counts.subscribe();
         let delays = self.delays.clone();
         let gate = Gate { direction: link, delays, block_counts, faults, connection_number: 0 };
+        if let (Endpoint::Node(NodeId::Executor(_)), _) = link {
+            tokio::spawn(forward_datagrams(datagram_socket, target_address, gate.clone()));
+        }
         tokio::spawn(async move {
             loop {
                 match listener.accept().await {
@@ -207,7 +214,7 @@ impl ProxyNetwork {
 }
 
 #[derive(Clone)]
-struct Gate {
+pub(crate) struct Gate {
     direction: Direction,
     block_counts: watch::Receiver<BlockCounts>,
     delays: Arc<HashMap<Direction, Arc<LinkDelay>>>,
@@ -216,15 +223,23 @@ struct Gate {
 }
 
 impl Gate {
-    fn reverse_direction(&self) -> Self {
+    pub fn reverse_direction(&self) -> Self {
         Self { direction: (self.direction.1, self.direction.0), ..self.clone() }
     }
 
+    /// Returns when a datagram arrives, or `None` if it is dropped.
+    pub fn schedule_datagram(&self, byte_count: usize) -> Option<Instant> {
+        if !is_open(&self.block_counts.borrow(), self.direction) {
+            return None;
+        }
+        let segment = self.faults.reserve_segment(self.direction, byte_count);
+        let delay = self.delays.get(&self.direction).map(|delay| delay.record_datagram(byte_count));
+        Some(segment.map_or_else(Instant::now, |(_, time)| time) + delay.unwrap_or_default())
+    }
+
     async fn wait_until_open(&mut self) {
-        let is_open =
-            |counts: &BlockCounts| counts.get(&self.direction).is_none_or(|&count| count == 0);
         // An error means that the cluster was dropped.
-        drop(self.block_counts.wait_for(is_open).await);
+        drop(self.block_counts.wait_for(|counts| is_open(counts, self.direction)).await);
         if self.connection_number <= self.faults.lock_state().dropped_count {
             std::future::pending::<()>().await;
         }
@@ -301,6 +316,8 @@ async fn forward_bytes(
 
 #[cfg(test)]
 mod tests {
+    use tokio::net::TcpListener;
+
     use super::*;
 
     const LINK: Direction = (Endpoint::Clients, Endpoint::Node(NodeId::Executor(0)));

@@ -112,6 +112,9 @@ pub enum Body {
     Campaigning {
         term: Term,
     },
+    /// Between the applications of two voters. The driver delivers it at once, and not through
+    /// `Consensus`, where it would wait for the execution of entries.
+    Gossip(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{NodeIndex, StateHash, Time};
 use raft::eraftpb;
 use raft::{Raft, StateRole};
@@ -314,6 +315,14 @@ impl Consensus {
     /// Sends `data` to the application of `to`. It may be lost, duplicated or reordered.
     pub fn forward(&mut self, to: NodeIndex, data: Bytes, is_ordered: bool) {
         self.local.send(to, Body::Forwarded { data, is_ordered });
+    }
+
+    /// Sends `data` to every other voter, as a `Body::Gossip`.
+    pub fn send_gossip(&mut self, data: &Bytes) {
+        let own_node = self.local.config.node;
+        for voter in (0..VOTER_COUNT as NodeIndex).filter(|&voter| voter != own_node) {
+            self.local.send(voter, Body::Gossip(data.clone()));
+        }
     }
 
     /// Sends `data` to the application of each peer that has every entry, if this node leads. It may

@@ -26,6 +26,13 @@ groups:
           summary: An executor renews its lease late, and its delegations may be reverted.
 
       # Periodic checkpoints take whatever budget is left, so they do not count.
+      - alert: LeaseholdProbesBlocked
+        expr: count by (job) (leasehold_executor_probing_voters == 0 and leasehold_executor_lease > 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} executors get no probes. Open the voters' client port for UDP."
+
       - alert: LeaseholdBudgetUseHigh
         expr: >-
           sum by (job) (

@@ -33,6 +33,12 @@ tests:
       - { series: 'leasehold_ledger_reverts_total{job="faulty", instance="a", reason="revoked"}', values: 0x100 50x20 }
       - { series: 'leasehold_executor_commit_lag_seconds{job="healthy", instance="c"}', values: 22x120 }
       - { series: 'leasehold_executor_commit_lag_seconds{job="faulty", instance="c"}', values: 40x120 }
+      - { series: 'leasehold_executor_lease{job="healthy", instance="c"}', values: 3x120 }
+      - { series: 'leasehold_executor_probing_voters{job="healthy", instance="c"}', values: 5x120 }
+      - { series: 'leasehold_executor_lease{job="faulty", instance="c"}', values: 3x120 }
+      - { series: 'leasehold_executor_probing_voters{job="faulty", instance="c"}', values: 0x120 }
+      - { series: 'leasehold_executor_lease{job="idle", instance="c"}', values: 0x120 }
+      - { series: 'leasehold_executor_probing_voters{job="idle", instance="c"}', values: 0x120 }
       - { series: 'leasehold_ledger_state_bytes{job="healthy", instance="a", kind="records"}', values: 30x120 }
       - { series: 'leasehold_ledger_state_bytes{job="healthy", instance="a", kind="names"}', values: 30x120 }
       - { series: 'leasehold_ledger_state_limit_bytes{job="healthy", instance="a"}', values: 100x120 }
@@ -63,6 +69,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LeaseholdCommitLagHigh", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdLeaseMarginLow", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdProbesBlocked", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdBudgetUseHigh", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdStateNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="faulty"}', value: 1 }

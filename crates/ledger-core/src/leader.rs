@@ -20,7 +20,7 @@ use leasehold_protocol::{
 
 use crate::builder::{Allotment, Builder, CpuClock, OPEN_DURATION, OpenBlock, Outcome};
 use crate::execution_timer::ExecutionTimer;
-use crate::{BlockRecord, Class, Command, Output, PerClass, Requester};
+use crate::{BlockRecord, Class, Command, Output, PerClass, Requester, View};
 
 /// After a commit, the least time for the executors to report their demand.
 const MIN_REPORT_DURATION: Duration = Duration::from_millis(20);
@@ -83,11 +83,11 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// The previous leader sealed its last block before `now`.
-    pub fn new(now: Time, term: Term, state: &State, read_cpu_clock: CpuClock) -> Self {
+    pub fn new(now: Time, term: Term, view: &View, read_cpu_clock: CpuClock) -> Self {
         let seal_time = now + BLOCK_TIME;
         Self {
             term,
-            builder: Builder::new(state, read_cpu_clock),
+            builder: Builder::new(view, read_cpu_clock),
             phase: Phase::Idle(now),
             seal_time,
             has_new_commits: false,
@@ -111,10 +111,6 @@ impl Leader {
         }
     }
 
-    pub fn record_turn(&mut self, now: Time) {
-        self.builder.record_turn(now);
-    }
-
     pub fn is_idle(&self) -> bool {
         matches!(self.phase, Phase::Idle(_))
     }
@@ -126,7 +122,7 @@ impl Leader {
         command: Command,
         outputs: &mut VecDeque<Output>,
     ) {
-        self.builder.observe_command(&command, state.get_height());
+        self.builder.observe_command(now, &command);
         match command {
             Command::Submit { requester, principal, transaction } => {
                 let waiter = Waiter { requester, needs_receipt: true };

@@ -112,14 +112,6 @@ impl Sequencer {
         self.replay_duration += duration;
     }
 
-    /// The driver calls this before `handle_timeout`, and at least every `MAX_TURN_INTERVAL`. A much
-    /// longer interval is a pause of the process, which does not count toward the expiry of a lease.
-    pub fn record_turn(&mut self, now: Time) {
-        if let Some(leader) = &mut self.leader {
-            leader.record_turn(now);
-        }
-    }
-
     pub fn get_view(&self) -> &Arc<View> {
         &self.view
     }
@@ -350,7 +342,7 @@ impl Sequencer {
         let is_ready =
             self.unpublished.as_ref().is_some_and(|it| it.is_view_confirmed && !it.has_block());
         if let Some(term) = self.won_term.take_if(|_| is_ready) {
-            self.leader = Some(Leader::new(now, term, &self.view.state, self.read_cpu_clock));
+            self.leader = Some(Leader::new(now, term, &self.view, self.read_cpu_clock));
             self.publish(|view| (view.leader, view.leading_term) = (Some(view.node), Some(term)));
         }
     }

@@ -12,8 +12,8 @@ use leasehold_protocol::{
     PartCharge, TransactionId, TransactionKind, encode_bundle,
 };
 
-use crate::Class;
 use crate::listed_states::ListedStates;
+use crate::{Class, Liveness};
 
 /// A block and its effects.
 pub struct BlockRecord {
@@ -94,7 +94,7 @@ impl BlockRecord {
     }
 }
 
-/// Immutable once published, except for `listed_states`, so any thread reads it without a lock.
+/// Immutable once published, except for `listed_states` and `liveness`, so any thread reads it without a lock.
 #[derive(Clone)]
 pub struct View {
     pub name: Arc<str>,
@@ -114,6 +114,7 @@ pub struct View {
     /// For each of `blocks`, the position of the entry before it and the state there.
     parents: VecDeque<Arc<(LogPosition, State)>>,
     pub(crate) listed_states: ListedStates,
+    pub liveness: Liveness,
 }
 
 impl View {
@@ -131,6 +132,7 @@ impl View {
             blocks: VecDeque::new(),
             parents: VecDeque::new(),
             listed_states: ListedStates::default(),
+            liveness: Liveness::new(node),
         }
     }
 

@@ -39,6 +39,7 @@ define_rules! {
     // Leases and placement
     claims_executor_names: Three,
     expires_silent_leases: Five,
+    expires_leases_by_clock: Six,
     unranks_ended_leases: Four,
     avoids_only_host_failures: Five,
     rebalances_leases: Four,

@@ -10,6 +10,7 @@ mod first_state;
 mod handle;
 mod http;
 mod last_principals;
+mod liveness_thread;
 mod metrics;
 mod node;
 mod offline;

@@ -15,6 +15,8 @@ pub(crate) struct Metrics {
     pub block_steps: Family<Label, Histogram, fn() -> Histogram>,
     pub queued_writes: Family<Label, Gauge>,
     pub refusals: Family<Label, Counter>,
+    /// By `result`: `accepted` or `dropped`.
+    pub echoes: Family<Label, Counter>,
     pub answers: Counter,
     pub connections: Gauge,
     pub slow_clients: Counter,
@@ -28,6 +30,7 @@ impl Metrics {
             }),
             queued_writes: Family::default(),
             refusals: Family::default(),
+            echoes: Family::default(),
             answers: Counter::default(),
             connections: Gauge::default(),
             slow_clients: Counter::default(),
@@ -46,6 +49,11 @@ impl Metrics {
             "leasehold_ledger_refusals",
             "Refused requests by error code",
             metrics.refusals.clone(),
+        );
+        registry.register(
+            "leasehold_ledger_echoes",
+            "Received UDP datagrams, by whether each was an executor's valid echo of a probe",
+            metrics.echoes.clone(),
         );
         registry.register("leasehold_ledger_answers", "Answered queries", metrics.answers.clone());
         registry.register(

@@ -25,6 +25,7 @@ use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::last_principals::record_principals;
+use crate::liveness_thread::start_liveness_thread;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
 use crate::published_digest::DigestFile;
@@ -128,6 +129,9 @@ pub fn run_ledger(
     thread::Builder::new()
         .name("prefault".to_owned())
         .spawn(move || run_prefaulter(&prefault_node))?;
+    if !node.get_config().is_replica() {
+        start_liveness_thread(node.clone(), listener.get_local_address()?)?;
+    }
     client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
     client_runtime.spawn(record_principals(node.clone()));

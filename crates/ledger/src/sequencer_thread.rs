@@ -8,12 +8,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use leasehold_consensus::{Event, LogPosition};
-use leasehold_ledger_core::{Class, Command, MAX_TURN_INTERVAL, Output, Sequencer, Step, View};
+use leasehold_ledger_core::{Class, Command, Output, Sequencer, Step, View};
 use leasehold_ledger_state::State;
 use leasehold_os::read_clock;
 use leasehold_protocol::{StateHash, Time};
 use leasehold_replication::{
-    AgreedState, Application, DigestWriter, SnapshotReader, StateSource, WrittenSnapshot,
+    AgreedState, Application, DigestWriter, GossipHandler, SnapshotReader, StateSource,
+    WrittenSnapshot,
 };
 use tokio::sync::watch;
 
@@ -72,6 +73,11 @@ impl Application for SequencerHandle {
     fn create_digest_writer(&self) -> DigestWriter {
         let file = self.digest_file.clone();
         Box::new(move |digests| file.write_records(digests))
+    }
+
+    fn create_gossip_handler(&self) -> GossipHandler {
+        let liveness = self.views.borrow().liveness.clone();
+        Box::new(move |from, data| liveness.lock_monitor().handle_gossip(read_clock(), from, data))
     }
 
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
@@ -133,7 +139,6 @@ impl SequencerThread {
         commands: &Receiver<Command>,
     ) -> anyhow::Result<()> {
         let now = read_clock();
-        self.sequencer.record_turn(now);
         let timeout = self.sequencer.get_deadline().unwrap_or(Time::MAX) - now;
         if timeout.is_zero() {
             for input in inputs.try_iter().take(inputs.len()) {
@@ -145,8 +150,7 @@ impl SequencerThread {
             }
             self.handle_timeout();
         } else {
-            let max_wait =
-                if self.relay_queue.is_empty() { MAX_TURN_INTERVAL } else { Duration::ZERO };
+            let timeout = if self.relay_queue.is_empty() { timeout } else { Duration::ZERO };
             select_biased! {
                 recv(inputs) -> input => self.handle_input(input.expect("self has a sender"))?,
                 recv(commands) -> command => {
@@ -155,7 +159,7 @@ impl SequencerThread {
                     // The two alternate, so that neither starves the other.
                     self.handle_relayed_submission()?;
                 }
-                default(timeout.min(max_wait)) => self.handle_relayed_submission()?,
+                default(timeout) => self.handle_relayed_submission()?,
             }
         }
         self.dispatch_outputs();
@@ -233,7 +237,6 @@ impl SequencerThread {
     fn handle_timeout(&mut self) {
         let now = read_clock();
         let unix_ms = self.convert_to_unix_ms(now);
-        self.sequencer.record_turn(now);
         match self.sequencer.handle_timeout(now, unix_ms) {
             Some(Step::Open) => drop(self.record_step("open", now)),
             Some(Step::ApplyCommits) => drop(self.record_step("early", now)),

@@ -42,11 +42,11 @@ impl Stream {
 
     /// Makes closing the stream reset it, so that neither end keeps sending what is buffered.
     pub fn reset_on_close(&self) -> io::Result<()> {
-        let socket = match &self.transport {
-            Either::Left(socket) => socket,
-            Either::Right(stream) => stream.get_ref().0,
-        };
-        SockRef::from(&socket.stream).set_linger(Some(Duration::ZERO))
+        SockRef::from(&self.borrow_socket().stream).set_linger(Some(Duration::ZERO))
+    }
+
+    pub fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
+        self.borrow_socket().stream.peer_addr()
     }
 
     /// Makes a write fail with `TimedOut` once the peer has accepted no byte for `timeout`.
@@ -58,6 +58,13 @@ impl Stream {
     /// that silently drops larger ones. Only Linux guarantees that it does not merge them.
     pub fn set_segment_limit(&mut self, is_enabled: Arc<AtomicBool>) {
         self.borrow_socket_mut().limits_segments = Some(is_enabled);
+    }
+
+    fn borrow_socket(&self) -> &SignalFreeSocket {
+        match &self.transport {
+            Either::Left(socket) => socket,
+            Either::Right(stream) => stream.get_ref().0,
+        }
     }
 
     fn borrow_socket_mut(&mut self) -> &mut SignalFreeSocket {

@@ -1,10 +1,12 @@
 //! What a chain starts from.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    DEFAULT_FUEL, DEFAULT_LEASE_TTL_BLOCKS, LEADER_GRACE_BLOCKS, MAX_FUEL, MAX_LEASE_TTL_BLOCKS,
-    RENEWAL_BLOCKS,
+    BLOCK_TIME, DEFAULT_FUEL, DEFAULT_LEASE_TTL_BLOCKS, LEADER_GRACE_BLOCKS, MAX_FUEL,
+    MAX_LEASE_TTL_BLOCKS, RENEWAL_BLOCKS,
 };
 use crate::{Budget, ChainId, Error, FileHash, Principal};
 
@@ -54,6 +56,11 @@ impl Default for Parameters {
 }
 
 impl Parameters {
+    /// Every self-fence passes within this time of the commit that moved it, on any clock.
+    pub fn get_lease_ttl(&self) -> Duration {
+        BLOCK_TIME * self.lease_ttl_blocks as u32
+    }
+
     pub fn validate(&self) -> Result<(), Error> {
         let budget = &self.budget;
         let ttl_range = RENEWAL_BLOCKS + LEADER_GRACE_BLOCKS..=MAX_LEASE_TTL_BLOCKS;

@@ -78,6 +78,8 @@ pub const RENEWAL_BLOCKS: u64 = 3;
 pub const LEADER_GRACE_BLOCKS: u64 = 5;
 pub const DEFAULT_LEASE_TTL_BLOCKS: u64 = 15;
 pub const MAX_LEASE_TTL_BLOCKS: u64 = 25;
+/// Each voter probes each executor this often.
+pub const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Every node can replay lease feeds and watches over at least this many blocks.
 pub const FEED_RETENTION_BLOCKS: u64 = 40;
 /// `valid_until_height` is at most this far above the including block.

@@ -51,6 +51,12 @@ fn encode_delta() -> Vec<u8> {
     delta
 }
 
+fn encode_echo() -> Vec<u8> {
+    let lease = LeaseId(2);
+    let key = ProbeKey::derive(&SigningKey::from_seed([7; 32]), ChainId([1; 8]), lease, 3);
+    key.encode_datagram(&Echo { lease, number: 4, clock_ms: Some(5) })
+}
+
 #[test]
 fn wire_format_is_pinned() {
     let mut frame = Vec::new();
@@ -65,6 +71,9 @@ fn wire_format_is_pinned() {
         .add_type::<ExecutorRequest>("executor request")
         .add_type::<ExecutorResponse>("executor response")
         .add_type::<StreamRecord>("stream record")
+        .add_type::<Probe>("probe")
+        .add_type::<Echo>("echo")
+        .add_sample("echo datagram", encode_echo())
         .assert_pinned();
 }
 

@@ -17,8 +17,8 @@ mod transport;
 
 pub use files::is_unreadable_data;
 pub use replication::{
-    AgreedState, Application, DigestWriter, Replication, ReplicationConfig, StateSource,
-    Unavailable,
+    AgreedState, Application, DigestWriter, GossipHandler, Replication, ReplicationConfig,
+    StateSource, Unavailable,
 };
 pub use snapshot::{SnapshotReader, WrittenSnapshot};
 pub use storage::Storage;

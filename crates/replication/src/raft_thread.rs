@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    Action, AgreedDigest, Consensus, Entry, Event, LogIndex, LogWrite, Message,
+    Action, AgreedDigest, Body, Consensus, Entry, Event, LogIndex, LogWrite, Message,
     READ_BATCH_INTERVAL, ReadId, Status, Term, WriteId,
 };
 use leasehold_os::read_clock;
@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use crate::files::{close_in_background, lock};
 use crate::storage::LogReader;
 use crate::transport::Transport;
-use crate::{Application, SnapshotReader, Storage, WrittenSnapshot};
+use crate::{Application, GossipHandler, SnapshotReader, Storage, WrittenSnapshot};
 
 const MAX_QUEUED_MESSAGES: usize = 4096;
 /// Inputs that are handled before their actions are dispatched.
@@ -39,6 +39,7 @@ pub(crate) enum Input {
         is_ordered: bool,
     },
     Preview(Bytes),
+    Gossip(Bytes),
     /// `InputSender::reads` is no longer empty.
     Reads,
     Persisted(WriteId),
@@ -100,6 +101,7 @@ pub(crate) struct RaftThread {
     pub(crate) digest_writes: Sender<Vec<AgreedDigest>>,
     pub(crate) loads: Sender<(LogIndex, LogIndex)>,
     pub(crate) deliveries: Sender<Delivery>,
+    pub(crate) handle_gossip: GossipHandler,
     pub(crate) has_new_reads: bool,
     pub(crate) next_read_time: Time,
     pub(crate) waiting_reads: VecDeque<(ReadId, oneshot::Sender<LogIndex>)>,
@@ -165,12 +167,16 @@ impl RaftThread {
         match input {
             Input::Message(from, message) => {
                 self.transport.inputs.queued_message_count.fetch_sub(1, Ordering::Relaxed);
-                consensus.handle_message(now, from, message);
+                match &message.body {
+                    Body::Gossip(data) => (self.handle_gossip)(from, data),
+                    _ => consensus.handle_message(now, from, message),
+                }
             }
             Input::Receiving(from) => consensus.handle_receiving(now, from),
             Input::Propose(term, data) => consensus.propose(now, term, data),
             Input::Forward { to, data, is_ordered } => consensus.forward(to, data, is_ordered),
             Input::Preview(data) => consensus.send_preview(&data),
+            Input::Gossip(data) => consensus.send_gossip(&data),
             Input::Reads => self.has_new_reads = true,
             Input::Persisted(id) => consensus.handle_persisted(now, id),
             Input::DigestsRecorded => consensus.handle_digests_recorded(now),

@@ -65,6 +65,9 @@ pub type StateSource = Box<dyn Fn() -> Option<AgreedState> + Send + Sync>;
 /// Performs `Action::RecordDigests`, and returns after the sync. An error stops the node.
 pub type DigestWriter = Box<dyn Fn(&[AgreedDigest]) -> io::Result<()> + Send>;
 
+/// Takes the sender and the data of a `Body::Gossip`. It must not block.
+pub type GossipHandler = Box<dyn Fn(NodeIndex, &[u8]) + Send>;
+
 /// Called in order on one thread. A call may block, which delays only later deliveries.
 pub trait Application: Send + 'static {
     /// After `Event::Appended`, returns the argument of `Consensus::handle_delivered`.
@@ -76,6 +79,10 @@ pub trait Application: Send + 'static {
     /// Is called once. The result runs on its own thread, so that it syncs beside the log.
     fn create_digest_writer(&self) -> DigestWriter {
         Box::new(|_| Ok(()))
+    }
+    /// Is called once. The result runs on the Raft thread.
+    fn create_gossip_handler(&self) -> GossipHandler {
+        Box::new(|_, _| {})
     }
     /// Replaces the whole state, uncommitted entries included.
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()>;
@@ -126,6 +133,7 @@ impl Replication {
             digest_writes,
             loads,
             deliveries,
+            handle_gossip: application.create_gossip_handler(),
             has_new_reads: false,
             next_read_time: Time::ZERO,
             waiting_reads: Default::default(),
@@ -180,6 +188,11 @@ impl Replication {
     /// See `Consensus::forward`.
     pub fn forward(&self, to: NodeIndex, data: Bytes, is_ordered: bool) {
         self.inputs.send(Input::Forward { to, data, is_ordered });
+    }
+
+    /// See `Consensus::send_gossip`.
+    pub fn send_gossip(&self, data: Bytes) {
+        self.inputs.send(Input::Gossip(data));
     }
 
     /// See `Consensus::send_preview`.

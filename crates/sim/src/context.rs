@@ -20,6 +20,7 @@ use crate::flows::Flow;
 use crate::genesis::create_genesis_state;
 use crate::ledger_node::NodeTask;
 use crate::network::{ConnectionId, Network, Side};
+use crate::probes::UdpFaults;
 use crate::workload::Match;
 
 /// How often each fault and rare path occurred.
@@ -40,6 +41,11 @@ pub enum Input {
     Datagram {
         from: ProcessIndex,
         message: Box<Message>,
+    },
+    /// A probe or an echo.
+    UdpDatagram {
+        from: ProcessIndex,
+        datagram: Vec<u8>,
     },
     /// A payload may be ready at this end of the connection.
     Stream(ConnectionId, Side),
@@ -75,6 +81,7 @@ pub struct Context {
     pub disk_latencies: [Range<u64>; LEDGER_NODES.end],
     /// The number of faults that make each executor's compilations fail.
     pub memory_fault_counts: [u32; EXECUTORS.end],
+    pub udp_faults: UdpFaults,
     pub corruptions: Corruptions,
     pub phase: Phase,
     /// The height at which the faults stopped.
@@ -114,6 +121,7 @@ impl Context {
             counters: Counters::new(),
             disk_latencies: std::array::from_fn(|_| NORMAL_DISK_LATENCY),
             memory_fault_counts: [0; EXECUTORS.end],
+            udp_faults: UdpFaults::default(),
             corruptions: Corruptions::default(),
             phase: Phase::Faults,
             recovery_height: Height::ZERO,

@@ -228,6 +228,9 @@ impl ExecutorNode {
                 }
             }
         }
+        while let Some((voter, echo)) = self.engine.poll_ledger_datagram() {
+            context.send_udp_datagram(self.process, voter.into(), echo);
+        }
         self.flush_streams(context, now);
         while let Some(client) = self
             .engine

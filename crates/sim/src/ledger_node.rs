@@ -183,13 +183,19 @@ impl LedgerNode {
 
     pub fn get_deadline(&self) -> Time {
         let session_deadlines = self.sessions.values().filter_map(Session::get_deadline);
-        (session_deadlines.chain(self.sequencer.get_deadline()))
+        let liveness_deadline = self.sequencer.get_view().liveness.lock_monitor().get_deadline();
+        (session_deadlines.chain(self.sequencer.get_deadline()).chain([liveness_deadline]))
             .fold(self.consensus.get_deadline(), Time::min)
     }
 
-    pub fn handle_timeout(&mut self, now: Time) {
+    pub fn handle_timeout(&mut self, context: &mut Context, now: Time) {
         self.consensus.handle_timeout(now);
-        self.sequencer.record_turn(now);
+        let view = self.sequencer.get_view();
+        let output = view.liveness.lock_monitor().handle_timeout(now, view);
+        output.gossip.iter().for_each(|gossip| self.consensus.send_gossip(gossip));
+        for (address, probe) in output.probes {
+            context.send_udp_datagram(self.process, address.port().into(), probe);
+        }
         self.sequencer.handle_timeout(now, 0);
         while let Some(read) = self.waiting_reads.pop_front_if(|read| read.deadline <= now) {
             self.finish_read(&read, None);
@@ -200,6 +206,10 @@ impl LedgerNode {
     }
 
     pub fn handle_datagram(&mut self, now: Time, from: ProcessIndex, message: Message) {
+        if let leasehold_consensus::Body::Gossip(data) = &message.body {
+            let liveness = &self.sequencer.get_view().liveness;
+            return liveness.lock_monitor().handle_gossip(now, from as NodeIndex, data);
+        }
         self.replica_connections.record_message(from as NodeIndex);
         self.consensus.handle_message(now, from as NodeIndex, message);
     }

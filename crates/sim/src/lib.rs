@@ -15,6 +15,7 @@ mod link_scenarios;
 mod liveness;
 mod network;
 mod packet_filter;
+mod probes;
 mod program;
 mod replica_connections;
 mod routes;

@@ -142,7 +142,7 @@ impl Context {
         }
     }
 
-    fn draw_latency(&mut self) -> Duration {
+    pub(crate) fn draw_latency(&mut self) -> Duration {
         self.draw_duration(self.network.latency_us.clone())
     }
 

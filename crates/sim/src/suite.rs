@@ -69,6 +69,8 @@ const RARE_PATHS: &[&str] = &[
     "fee.refunded",
     "group.remote_standby",
     "ledger.diverged",
+    "lease.expired_by_time",
+    "ledger.echo_accepted",
     "ledger.election",
     "ledger.forwarded",
     "ledger.held_credit",

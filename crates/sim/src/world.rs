@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::{NodeIndex, Time};
+use leasehold_protocol::{Height, NodeIndex, Time};
 use rand::Rng;
 
 use crate::client_node::ClientNode;
@@ -11,6 +11,7 @@ use crate::context::{Context, Input};
 use crate::executor_node::ExecutorNode;
 use crate::ledger_node::{Disk, LedgerNode};
 use crate::network::{ConnectionId, Payload, Side};
+use crate::probes::get_udp_address;
 
 /// The time between two steps of a process whose deadline has passed.
 const MIN_STEP: Duration = Duration::from_micros(50);
@@ -68,6 +69,7 @@ impl Process {
 pub struct World {
     pub context: Context,
     pub processes: Vec<Process>,
+    fence_check_height: Height,
 }
 
 impl World {
@@ -82,7 +84,7 @@ impl World {
                 Process { program, clock, timer: Time::MAX, deferred_inputs: None }
             })
             .collect();
-        let mut world = Self { context, processes };
+        let mut world = Self { context, processes, fence_check_height: Height::ZERO };
         world.context.cluster.list_processes().into_iter().for_each(|it| world.start_process(it));
         world
     }
@@ -183,7 +185,7 @@ impl World {
                 process.timer = Time::MAX;
                 match program {
                     Program::Stopped(_) => {}
-                    Program::Ledger(node) => node.handle_timeout(now),
+                    Program::Ledger(node) => node.handle_timeout(context, now),
                     Program::Executor(node) => node.handle_timeout(context, now),
                     Program::Client(node) => node.handle_timeout(context, now),
                 }
@@ -193,6 +195,15 @@ impl World {
             }
             (Input::Receiving { from }, Program::Ledger(node)) => {
                 node.consensus.handle_receiving(now, from as NodeIndex);
+            }
+            (Input::UdpDatagram { from, datagram }, Program::Ledger(node)) => {
+                let liveness = &node.sequencer.get_view().liveness;
+                if liveness.lock_monitor().handle_datagram(get_udp_address(from), &datagram) {
+                    context.increment_counter("ledger.echo_accepted");
+                }
+            }
+            (Input::UdpDatagram { datagram, .. }, Program::Executor(node)) => {
+                node.engine.handle_ledger_datagram(&datagram, now);
             }
             (Input::Stream(connection, side), _) => {
                 while let Some(payload) = self.context.receive_payload(connection, side) {
@@ -237,6 +248,21 @@ impl World {
         self.flush_process(index);
     }
 
+    /// Checks P2 for every executor at the moment of a block, also for one that has no input then.
+    fn check_self_fences(&mut self) {
+        let Context { now, checker, .. } = &self.context;
+        if std::mem::replace(&mut self.fence_check_height, checker.get_height())
+            < checker.get_height()
+        {
+            for process in &self.processes {
+                if let Some(node) = process.get_executor() {
+                    checker
+                        .check_self_fence(&node.engine.get_status(process.clock.read_time(*now)));
+                }
+            }
+        }
+    }
+
     fn flush_process(&mut self, index: ProcessIndex) {
         let (process, context) = (&mut self.processes[index], &mut self.context);
         let now = process.clock.read_time(context.now);
@@ -260,5 +286,6 @@ impl World {
             process.timer = time;
             context.schedule_input(time, index, Input::Timer);
         }
+        self.check_self_fences();
     }
 }

@@ -43,11 +43,34 @@ impl Engine {
 
     /// `nonce` is that of the voter's `Hello`.
     pub fn handle_ledger_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
+        self.echoes.record_connection(node, nonce);
+        self.identify_lease(node, now);
         self.voters.handle_connected(node, nonce, now);
+    }
+
+    fn identify_lease(&mut self, node: NodeIndex, now: Time) {
+        if let Some(lease) = self.lease.get_id()
+            && let Some(request) = self.echoes.identify_lease(node, lease, now)
+        {
+            self.voters.send_request(node, request);
+        }
+    }
+
+    /// Takes anything that arrives on the sockets that send `poll_ledger_datagram`.
+    pub fn handle_ledger_datagram(&mut self, datagram: &[u8], now: Time) {
+        if let Some(node) = self.echoes.handle_datagram(datagram, &self.lease, now) {
+            self.voters.handle_resumed_voter(node, now);
+        }
+    }
+
+    /// Returns a UDP datagram for the address of the last connection to the voter.
+    pub fn poll_ledger_datagram(&mut self) -> Option<(NodeIndex, Vec<u8>)> {
+        self.echoes.poll_datagram()
     }
 
     /// Also reports a `Connect` that failed.
     pub fn handle_ledger_disconnected(&mut self, node: NodeIndex) {
+        self.echoes.record_disconnection(node);
         self.voters.handle_disconnected(node);
     }
 
@@ -131,6 +154,8 @@ impl Engine {
                     self.feed = Feed::new(receipt.height - 1);
                     self.voters.start_feed(lease, self.feed.get_height(), now);
                     self.channels.connections.force_heartbeats();
+                    (0..self.config.voter_count as NodeIndex)
+                        .for_each(|node| self.identify_lease(node, now));
                 }
             }
             LedgerResponse::Refused { id, error } => {
@@ -429,6 +454,7 @@ impl Engine {
         }
         self.leave_groups(now);
         self.lease.abandon_lease();
+        self.echoes.forget_lease();
         self.delegations.capacity.clear_owners();
         self.channels.forget_lease();
         self.checkpointer = Checkpointer::default();

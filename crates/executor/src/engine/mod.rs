@@ -11,6 +11,7 @@
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
+//! | `Echoes` | The keys and numbers of the datagrams that answer the voters' probes |
 //! | `LeaseKeeper` | The registration, the self-fence and the time of the next renewal |
 //! | `Delegations` | Each delegation's machine and committed state, the schedule and the capacity |
 //! | `Feed`, `Voters` | Received blocks; the links to the ledger |
@@ -44,6 +45,7 @@ use self::checkpoints::checkpointer::Checkpointer;
 pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
 use self::clients::channels::Channels;
 pub use self::clients::connection::ConnectionId;
+use self::ledger::echoes::Echoes;
 use self::ledger::feed::Feed;
 use self::ledger::lease::LeaseKeeper;
 use self::ledger::voters::Voters;
@@ -94,7 +96,7 @@ pub enum LedgerAction {
 ///
 /// A driver passes input to the `handle_*` methods, and calls [`Engine::run_tasks`] whenever
 /// [`Engine::get_deadline`] has passed. After either, it carries out each
-/// [`Engine::poll_ledger_action`], and calls [`Engine::take_output`] for each connection that
+/// [`Engine::poll_ledger_action`], sends each [`Engine::poll_ledger_datagram`], and calls [`Engine::take_output`] for each connection that
 /// [`Engine::poll_response_connection`], [`Engine::poll_tick_connection`] and
 /// [`Engine::poll_notice_connection`] return.
 /// The `Hello` handshake and the framing belong to the driver. `now` never decreases.
@@ -108,6 +110,7 @@ pub enum LedgerAction {
 pub struct Engine {
     config: EngineConfig,
     voters: Voters,
+    echoes: Echoes,
     feed: Feed,
     lease: LeaseKeeper,
     delegations: Delegations,
@@ -128,6 +131,7 @@ impl Engine {
     pub fn new(config: EngineConfig) -> Self {
         Self {
             voters: Voters::new(config.voter_count, config.key.clone()),
+            echoes: Echoes::new(config.voter_count, config.key.clone(), config.chain_id),
             feed: Feed::default(),
             lease: LeaseKeeper::new(config.clone()),
             delegations: Delegations::new(config.capacity_bytes),
@@ -155,6 +159,7 @@ impl Engine {
     pub fn run_tasks(&mut self, now: Time) {
         self.utilization.update_percent(&self.counters, now);
         self.voters.run_timers(now);
+        self.echoes.run_timers(now);
         self.maintain_lease(now);
         self.update_standby(now, Standby::run_tasks);
         self.process_feed(now);
@@ -202,6 +207,7 @@ impl Engine {
             .min(if is_idle { Time::MAX } else { self.unreachable.get_deadline() })
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
+            .min(self.echoes.get_deadline())
             .min(self.voters.transfers.loader.resume_at.unwrap_or(Time::MAX))
             .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
             .min(self.standby.get_deadline())
@@ -427,6 +433,7 @@ impl Engine {
             lease: self.lease.get_id(),
             height: self.feed.get_height(),
             lease_margin: self.lease.get_margin(now),
+            probing_voter_count: self.echoes.count_probing_voters(now),
             is_draining: self.lease.is_draining(),
             utilization_percent: self.utilization.get_percent(),
             delegation_count: self.delegations.len(),

@@ -47,6 +47,8 @@ pub struct EngineStatus {
     pub height: Height,
     /// The time until the self-fence. Zero while the executor is suspended or has no lease.
     pub lease_margin: Duration,
+    /// The voters whose UDP probes are arriving.
+    pub probing_voter_count: usize,
     pub is_draining: bool,
     pub utilization_percent: u8,
     pub delegation_count: usize,

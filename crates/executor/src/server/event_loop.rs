@@ -22,6 +22,7 @@ use super::Event;
 use super::client::{Client, Context};
 use super::codec::Codec;
 use super::compiler::Compiler;
+use super::datagrams::{DATAGRAM_TOKEN, Datagrams};
 use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
 use super::output_throttle::OutputThrottle;
@@ -79,6 +80,7 @@ pub(super) struct EventLoop {
     buffered_bytes: usize,
     throttle: OutputThrottle,
     links: Links,
+    datagrams: Datagrams,
     streams: Streams,
     write_thread: Option<WriteThread>,
     events: mpsc::Receiver<Event>,
@@ -128,6 +130,7 @@ impl EventLoop {
             buffered_bytes: 0,
             throttle: OutputThrottle::default(),
             links,
+            datagrams: Datagrams::new(config.voters.len()),
             streams,
             write_thread,
             events,
@@ -177,6 +180,7 @@ impl EventLoop {
     fn run_round(&mut self, events: &mut Events, max_deadline: Time) -> io::Result<()> {
         let is_busy = self.context.engine.has_notices()
             || self.is_listener_readable
+            || self.datagrams.is_readable
             || !self.read_queue.is_empty();
         let deadline =
             self.context.engine.get_deadline().min(self.timeout_scan_at).min(max_deadline);
@@ -199,6 +203,7 @@ impl EventLoop {
             match event.token() {
                 WAKER_TOKEN => self.tasks_at = Time::ZERO,
                 LISTENER_TOKEN => self.is_listener_readable = true,
+                DATAGRAM_TOKEN => self.datagrams.is_readable = true,
                 token => match Streams::decode_token(token) {
                     Some(id) => self.streams.handle_event(id, event, &mut self.context),
                     None => self.handle_socket_event(token.0, event),
@@ -388,12 +393,14 @@ impl EventLoop {
             self.context.now = read_clock();
             self.handle_event(event);
         }
+        self.datagrams.receive_probes(&mut self.context.engine, self.context.now);
         if self.context.now >= self.context.engine.get_deadline() {
             self.context.now = read_clock();
             self.context.engine.run_tasks(self.context.now);
             self.context.engine_time += read_clock() - self.context.now;
         }
         self.streams.flush_streams(&mut self.context);
+        self.datagrams.send_echoes(&mut self.context.engine);
         while let Some(action) = self.context.engine.poll_ledger_action() {
             self.links.set_segment_limit(self.context.engine.needs_small_packets(self.context.now));
             match action {
@@ -423,7 +430,13 @@ impl EventLoop {
         match event {
             Event::Link { node, generation, .. } if !self.links.is_current(node, generation) => {}
             Event::Link { node, event, .. } => match event {
-                LinkEvent::Connected { nonce } => engine.handle_ledger_connected(node, nonce, *now),
+                LinkEvent::Connected { nonce, peer_address } => {
+                    let registry = self.poll.registry();
+                    if let Err(error) = self.datagrams.set_address(node, peer_address, registry) {
+                        tracing::warn!(%error, "cannot open a UDP socket for the voters' probes");
+                    }
+                    engine.handle_ledger_connected(node, nonce, *now);
+                }
                 LinkEvent::Response(response) => {
                     engine.handle_ledger_response(node, response, *now)
                 }

@@ -114,6 +114,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("height", "The last block of the lease's feed", status.height.0 as f64),
         ("lease_margin_seconds", "The time until the self-fence", status.lease_margin.as_secs_f64()),
         ("commit_lag_seconds", "The age of the oldest uncommitted transaction", status.commit_lag.as_secs_f64()),
+        ("probing_voters", "The voters whose UDP probes are arriving", status.probing_voter_count as f64),
         ("draining", "1 after SIGTERM", status.is_draining.into()),
         ("utilization", "The busy share of the event loop in the last 2 s", f64::from(status.utilization_percent) / 100.0),
         ("delegations", "Active delegations", status.delegation_count as f64),

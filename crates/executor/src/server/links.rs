@@ -1,6 +1,7 @@
 //! Connections to the voters. The engine decides when to open one and what to send.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -19,7 +20,7 @@ use super::{Event, EventSender};
 const REQUEST_QUEUE_LENGTH: usize = 4096;
 
 pub(super) enum LinkEvent {
-    Connected { nonce: [u8; 16] },
+    Connected { nonce: [u8; 16], peer_address: SocketAddr },
     Response(LedgerResponse),
     Disconnected,
 }
@@ -145,6 +146,7 @@ impl LinkTask {
         // The backlog of a replaced connection would share a slow link with its successor.
         stream.reset_on_close()?;
         stream.set_segment_limit(self.limits_segments.clone());
+        let peer_address = stream.get_peer_address()?;
         let connection = ClientConnection::open(stream, self.chain_id).await;
         if let Some(error) = connection.as_ref().err().and_then(find_protocol_error) {
             self.mismatches.record_handshake(self.node, Some(error));
@@ -152,7 +154,7 @@ impl LinkTask {
         }
         let ClientConnection { mut reader, mut writer, nonce } = connection?;
         self.mismatches.record_handshake(self.node, None);
-        self.send_event(LinkEvent::Connected { nonce }).await?;
+        self.send_event(LinkEvent::Connected { nonce, peer_address }).await?;
 
         let write_requests = async {
             while let Some(request) = requests.recv().await {

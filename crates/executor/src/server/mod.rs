@@ -8,6 +8,7 @@ mod client;
 mod codec;
 mod compiler;
 mod congestion;
+mod datagrams;
 mod event_loop;
 mod http;
 mod lease_file;

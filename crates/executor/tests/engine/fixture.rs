@@ -387,7 +387,7 @@ impl Fixture {
                 }
                 return;
             }
-            LedgerRequest::Authenticate(_) => return,
+            LedgerRequest::Authenticate(_) | LedgerRequest::IdentifyLease { .. } => return,
             LedgerRequest::SetSegmentLimit { is_enabled } => {
                 self.link.segment_limits.insert(node, is_enabled);
                 return;

@@ -16,6 +16,7 @@ mod long_calls;
 mod models;
 mod modules;
 mod partitions;
+mod probes;
 mod programs;
 mod reads;
 mod refusals;

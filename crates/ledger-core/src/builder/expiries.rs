@@ -1,10 +1,12 @@
 //! Decides when the expiries that the state permits go into a block.
 
+use std::collections::BTreeMap;
+
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
-use leasehold_protocol::{Body, Expiry, Height, SignedTransaction, Time};
+use leasehold_protocol::{Body, Expiry, Height, LeaseId, LeaseInfo, SignedTransaction, Time};
 
-use super::silence_timer::SilenceTimer;
+use crate::{Command, Liveness};
 
 /// Lives for one term of leadership.
 pub(super) struct ExpiryPolicy {
@@ -12,17 +14,39 @@ pub(super) struct ExpiryPolicy {
     block_count: u64,
     /// The last `State::count_pending_reclaims`, and the height at which it changed.
     reclaim_progress: Option<(usize, Height)>,
-    pub silence_timer: SilenceTimer,
+    liveness: Liveness,
+    open_time: Time,
+    /// For each lease, a time after the arrival of its registration and of all its commits, also
+    /// of those that earlier leaders received.
+    arrival_times: BTreeMap<LeaseId, Time>,
 }
 
 impl ExpiryPolicy {
-    pub fn new(state: &State) -> Self {
-        Self { block_count: 0, reclaim_progress: None, silence_timer: SilenceTimer::new(state) }
+    pub fn new(liveness: Liveness) -> Self {
+        let (open_time, arrival_times) = (Time::ZERO, BTreeMap::new());
+        Self { block_count: 0, reclaim_progress: None, liveness, open_time, arrival_times }
+    }
+
+    /// Notes a sign of life of the executor that sent `command`.
+    pub fn observe_command(&mut self, now: Time, command: &Command) {
+        if let Command::Demand { lease, .. }
+        | Command::Commit { lease, .. }
+        | Command::Upload { lease, .. } = *command
+        {
+            self.liveness.lock_monitor().record_contact(lease);
+        }
+        if let Command::Commit { lease, .. } = *command {
+            self.arrival_times.insert(lease, now);
+        }
     }
 
     /// `state` is the published one.
     pub fn begin_block(&mut self, now: Time, state: &State) {
-        self.silence_timer.record_sample(now, state);
+        self.open_time = now;
+        self.arrival_times.retain(|&lease, _| !state.has_lease_ended(lease));
+        for lease in state.iterate_leases() {
+            self.arrival_times.entry(lease.info.id).or_insert(now);
+        }
         self.block_count += 1;
         let count = state.count_pending_reclaims();
         if self.reclaim_progress.is_none_or(|(last_count, _)| last_count != count) {
@@ -43,24 +67,27 @@ impl ExpiryPolicy {
                 _ => true,
             });
         }
-        expiries.extend(self.iterate_timed_expiries(state, is_new_leader));
+        expiries.extend(self.list_timed_expiries(state, grace_blocks));
         expiries
     }
 
     /// Leaves out the leases that expire by their height.
-    fn iterate_timed_expiries(
-        &self,
-        state: &State,
-        is_new_leader: bool,
-    ) -> impl Iterator<Item = SignedTransaction> {
-        let (height, timer) = (state.get_height(), &self.silence_timer);
-        let silent = state.iterate_leases().map(|lease| &lease.info).filter(move |info| {
-            let grace_blocks = if is_new_leader { LEADER_GRACE_BLOCKS } else { 0 };
+    fn list_timed_expiries(&self, state: &State, grace_blocks: u64) -> Vec<SignedTransaction> {
+        let (height, ttl) = (state.get_height(), state.get_parameters().get_lease_ttl());
+        let monitor = self.liveness.lock_monitor();
+        // Only an included commit moves the self-fence, to less than a TTL after it was sent.
+        let has_fence_passed = |info: &LeaseInfo| {
+            let arrival_time = self.arrival_times.get(&info.id);
+            info.renewal_height <= monitor.get_elapsed_height()
+                || arrival_time.is_some_and(|&time| self.open_time - time >= ttl)
+        };
+        let infos = state.iterate_leases().map(|lease| &lease.info);
+        let due = infos.filter(|info| {
             height < info.expiry_height + grace_blocks
-                && (timer.has_missed_reports(info)
-                    || (!is_new_leader && timer.has_missed_renewal(state, info)))
+                && monitor.is_silent(info.id, ttl)
+                && has_fence_passed(info)
         });
-        silent.map(move |info| state.create_expiry(height, Expiry::Lease(info.id)))
+        due.map(|info| state.create_expiry(height, Expiry::Lease(info.id))).collect()
     }
 
     /// A withdrawal revokes any number of delegations at once, and their final checkpoints may need

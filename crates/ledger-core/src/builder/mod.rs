@@ -10,9 +10,7 @@ mod commit_queue;
 mod expiries;
 mod fair_queue;
 mod leases;
-mod pause_meter;
 mod shares;
-mod silence_timer;
 mod work_meter;
 mod write_credits;
 
@@ -25,18 +23,16 @@ use fair_queue::FairQueue;
 use leasehold_ledger_state::{PendingBlock, State};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
-    Block, Body, Demand, Error, Height, LeaseId, Parameters, Part, PrincipalId, Receipt,
-    SignedTransaction, StateHash, Time, TransactionId,
+    Block, Body, Demand, Error, LeaseId, Parameters, Part, PrincipalId, Receipt, SignedTransaction,
+    StateHash, Time, TransactionId,
 };
-pub use pause_meter::MAX_TURN_INTERVAL;
-use pause_meter::PauseMeter;
 pub use work_meter::CpuClock;
 use work_meter::WorkMeter;
 pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;
 
 use crate::preview::Preview;
-use crate::{BlockRecord, Class, Command, ConnectionId, PerClass};
+use crate::{BlockRecord, Class, Command, ConnectionId, PerClass, View};
 
 /// The usual time from opening a block until its seal. It covers the execution of the queued
 /// transactions, a round trip between sites, and the encoding of a whole block by one executor.
@@ -151,7 +147,6 @@ pub(crate) struct Builder {
     commits: CommitQueue,
     credits: WriteCredits,
     meter: WorkMeter,
-    pauses: PauseMeter,
     /// The guaranteed writes that each class has not used, while it has had a backlog.
     deficits: PerClass<u32>,
     /// A moving average of the writes per block that each of `queues` supplied.
@@ -164,8 +159,8 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub fn new(state: &State, read_cpu_clock: CpuClock) -> Self {
-        let parameters = *state.get_parameters();
+    pub fn new(view: &View, read_cpu_clock: CpuClock) -> Self {
+        let parameters = *view.state.get_parameters();
         let block_writes = parameters.budget.get_block_writes();
         let classes = [Class::Control, Class::Resume, Class::Join, Class::Delegate, Class::Direct];
         Self {
@@ -174,17 +169,12 @@ impl Builder {
             commits: CommitQueue::new(block_writes),
             credits: WriteCredits::default(),
             meter: WorkMeter::new(read_cpu_clock),
-            pauses: PauseMeter::new(read_cpu_clock),
             deficits: PerClass::default(),
             average_writes: PerClass::default(),
             backlog_writes: 0,
             average_late_writes: 0.0,
-            expiries: ExpiryPolicy::new(state),
+            expiries: ExpiryPolicy::new(view.liveness.clone()),
         }
-    }
-
-    pub fn record_turn(&mut self, now: Time) {
-        self.pauses.record_turn(now);
     }
 
     pub fn get_queued_writes(&self) -> PerClass<u32> {
@@ -270,16 +260,8 @@ impl Builder {
         self.credits.record_demand(now, lease, connection, demand);
     }
 
-    /// Notes a sign of life of the executor that sent `command`. `height` is the published one.
-    pub fn observe_command(&mut self, command: &Command, height: Height) {
-        let timer = &mut self.expiries.silence_timer;
-        match *command {
-            Command::Demand { lease, .. } => timer.record_report(lease, height),
-            Command::Commit { lease, .. } | Command::Upload { lease, .. } => {
-                timer.record_upload(lease, height);
-            }
-            _ => {}
-        }
+    pub fn observe_command(&mut self, now: Time, command: &Command) {
+        self.expiries.observe_command(now, command);
     }
 
     pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {
@@ -293,7 +275,7 @@ impl Builder {
         seal_time: Time,
         state: &State,
     ) -> (OpenBlock, Vec<Allotment>) {
-        self.expiries.begin_block(now - self.pauses.total_pause, state);
+        self.expiries.begin_block(now, state);
         let pending = state.begin_block();
         let expiry_count = self.expiries.list_due_expiries(pending.get_state()).len() as u32;
         let mut block = OpenBlock {

@@ -4,6 +4,7 @@
 //! client that does not read therefore holds no buffered blocks or answers, only its requests.
 
 mod answers;
+mod identity;
 mod reads;
 mod streams;
 mod tokens;
@@ -12,6 +13,7 @@ mod transfers;
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use identity::Identity;
 use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
@@ -36,6 +38,7 @@ pub struct Session {
     connection: ConnectionId,
     reads: Reads,
     streams: Streams,
+    identity: Identity,
     tokens: Tokens,
     /// The token of the next request.
     next_token: Option<Bytes>,
@@ -55,6 +58,7 @@ impl Session {
             connection,
             reads: Reads::default(),
             streams: Streams::new(connection, nonce),
+            identity: Identity::new(nonce),
             tokens: Tokens::default(),
             next_token: None,
             submissions: BTreeSet::new(),
@@ -71,7 +75,7 @@ impl Session {
     }
 
     pub fn needs_view(&self) -> bool {
-        self.reads.needs_view() || self.streams.needs_view()
+        self.reads.needs_view() || self.streams.needs_view() || self.identity.needs_view()
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -92,7 +96,11 @@ impl Session {
                 return self.next_token =
                     Some(token).filter(|token| token.len() <= MAX_TOKEN_BYTES);
             }
+            LedgerRequest::IdentifyLease { lease, proof, probe_key, echo_number } => {
+                return self.identity.set_claim(lease, &proof, probe_key, echo_number);
+            }
             LedgerRequest::Status { id } => {
+                self.identity.record_status_request(view);
                 self.responses.push_back(LedgerResponse::Status { id, status: view.get_status() });
                 return;
             }
@@ -216,6 +224,7 @@ impl Session {
     }
 
     pub fn poll_response(&mut self, now: Time, view: &View) -> Option<LedgerResponse> {
+        self.identity.verify_claim(view);
         (self.responses.pop_front())
             .or_else(|| self.streams.poll_feed(view))
             .or_else(|| self.poll_reads(now, view))

@@ -1,5 +1,6 @@
 //! A sequencer with its sessions, a virtual clock, and a log that commits on request.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,6 +20,11 @@ pub const EXECUTOR: usize = 2;
 
 pub fn get_key(principal: usize) -> SigningKey {
     SigningKey::from_seed([principal as u8 + 1; 32])
+}
+
+pub fn create_proof(principal: usize) -> Bytes {
+    let digest = SignaturePurpose::Connection.compute_digest(&NONCE);
+    Bytes::copy_from_slice(&get_key(principal).sign_digest(&digest))
 }
 
 pub fn create_write(key: &str, value: &[u8]) -> Body {
@@ -63,11 +69,20 @@ pub struct Node {
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
     pub has_diverged: bool,
+    /// The other voters. They execute no block, and only gossip.
+    pub peers: Vec<Arc<View>>,
+    /// Whether gossip passes from the first voter to the second.
+    pub is_link_open: fn(NodeIndex, NodeIndex) -> bool,
+    pub probes: Vec<(SocketAddr, Vec<u8>)>,
     nonce: u64,
 }
 
 impl Node {
     pub fn start_recovering() -> Self {
+        Self::start_voter(0)
+    }
+
+    pub fn start_voter(index: NodeIndex) -> Self {
         let write = Permission::Write(String::new());
         let permissions =
             [vec![write.clone(), Permission::Administer], vec![write], vec![Permission::Execute]];
@@ -86,7 +101,7 @@ impl Node {
         };
         let state = State::from_genesis(&genesis, None).unwrap();
         Self {
-            sequencer: Sequencer::new("ledger-1", 0, LogPosition::default(), state),
+            sequencer: Sequencer::new("ledger-1", index, LogPosition::default(), state),
             sessions: (0..3).map(|connection| Session::new(connection, NONCE)).collect(),
             now: Time::ZERO,
             last_position: LogPosition::default(),
@@ -96,6 +111,9 @@ impl Node {
             snapshots: Vec::new(),
             restart_points: Vec::new(),
             has_diverged: false,
+            peers: Vec::new(),
+            is_link_open: |_, _| true,
+            probes: Vec::new(),
             nonce: 0,
         }
     }
@@ -200,8 +218,7 @@ impl Node {
     }
 
     pub fn follow_lease(&mut self, principal: usize, lease: LeaseId, after_height: Height) {
-        let digest = SignaturePurpose::Connection.compute_digest(&NONCE);
-        let proof = Bytes::copy_from_slice(&get_key(principal).sign_digest(&digest));
+        let proof = create_proof(principal);
         self.send_request(
             principal,
             LedgerRequest::FollowLease { id: 0, lease, after_height, proof },
@@ -269,8 +286,29 @@ impl Node {
         self.take_responses(connection).into_iter().map(get_kind).collect()
     }
 
+    /// Runs the voters' liveness monitors until `end_time`. To change `now` instead pauses them.
+    pub fn advance_to(&mut self, end_time: Time) {
+        let views: Vec<_> = [self.get_view()].into_iter().chain(self.peers.clone()).collect();
+        while !self.peers.is_empty() && self.now < end_time {
+            for view in &views {
+                let output = view.liveness.lock_monitor().handle_timeout(self.now, view);
+                self.probes.extend(output.probes);
+                for receiver in views.iter().filter(|receiver| receiver.node != view.node) {
+                    if let Some(gossip) = &output.gossip
+                        && (self.is_link_open)(view.node, receiver.node)
+                    {
+                        receiver.liveness.lock_monitor().handle_gossip(self.now, view.node, gossip);
+                    }
+                }
+            }
+            let deadlines = views.iter().map(|view| view.liveness.lock_monitor().get_deadline());
+            self.now = deadlines.fold(end_time, Time::min);
+        }
+        self.now = self.now.max(end_time);
+    }
+
     fn fire_timer(&mut self) {
-        self.now = self.now.max(self.sequencer.get_deadline().expect("the node builds a block"));
+        self.advance_to(self.sequencer.get_deadline().expect("the node builds a block"));
         self.sequencer.handle_timeout(self.now, self.now.as_nanos() / 1_000_000);
         self.dispatch_outputs();
     }

@@ -1,6 +1,5 @@
 //! The registration, cordoning and expiry of leases.
 
-use leasehold_protocol::limits::RENEWAL_BLOCKS;
 use leasehold_protocol::{
     Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height,
     LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, Registration, SignedTransaction,
@@ -15,18 +14,7 @@ use crate::{Lease, State};
 /// The signer of expiries.
 pub(super) const BUILDER_KEY: PublicKey = PublicKey([0; 32]);
 
-/// The least distance from a lease's last renewal to an expiry before its expiry height.
-const MIN_SILENT_BLOCKS: u64 = 3;
-
 impl State {
-    /// Returns the block after which the lease's executor sends its next renewal. It is never
-    /// before that of the last one.
-    pub fn compute_due_height(&self, info: &LeaseInfo) -> Height {
-        let reference_height =
-            info.expiry_height.saturating_sub(self.get_parameters().lease_ttl_blocks);
-        info.renewal_height.max(reference_height + RENEWAL_BLOCKS)
-    }
-
     /// Returns what [`PendingBlock::list_due_expiries`] would for an empty next block.
     pub fn list_due_expiries(&self, grace_blocks: u64) -> Vec<SignedTransaction> {
         self.list_expiries_at(self.get_height() + 1, grace_blocks)
@@ -158,9 +146,14 @@ impl PendingBlock {
             Expiry::Lease(lease) => {
                 let info = &self.state.get_live_lease(lease)?.info;
                 // Only the leader knows whether the TTL has passed in time.
-                let expiry_height = match self.state.get_rules().expires_silent_leases {
-                    true => info.expiry_height.min(info.renewal_height + MIN_SILENT_BLOCKS),
-                    false => info.expiry_height,
+                let expiry_height = match self.state.get_rules() {
+                    rules if rules.expires_leases_by_clock => {
+                        info.expiry_height.min(info.renewal_height + 1)
+                    }
+                    rules if rules.expires_silent_leases => {
+                        info.expiry_height.min(info.renewal_height + 3)
+                    }
+                    _ => info.expiry_height,
                 };
                 if self.get_height() < expiry_height {
                     let message = format!("lease {lease} is valid until height {expiry_height}");

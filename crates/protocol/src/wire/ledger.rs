@@ -100,6 +100,14 @@ pub enum LedgerRequest {
     SetSegmentLimit {
         is_enabled: bool,
     },
+    /// Makes this connection's `Status` requests count as signs of life of `lease`, and lets the
+    /// voter accept the echoes after `echo_number`. `proof` is as for `FollowLease`. Has no answer.
+    IdentifyLease {
+        lease: LeaseId,
+        proof: Bytes,
+        probe_key: super::ProbeKey,
+        echo_number: u64,
+    },
 }
 
 /// What an administrator asks of one node, outside the chain.

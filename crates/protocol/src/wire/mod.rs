@@ -8,10 +8,12 @@
 
 mod executor;
 mod ledger;
+mod probe;
 mod stream;
 
 pub use executor::*;
 pub use ledger::*;
+pub use probe::*;
 use serde::{Deserialize, Serialize};
 pub use stream::*;
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use leasehold_executor::engine::EngineStatus;
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::{
@@ -139,6 +140,16 @@ impl Checker {
     pub fn check_lease_is_live(&self, lease: Option<LeaseId>) {
         let has_ended = lease.is_some_and(|lease| self.get_state().has_lease_ended(lease));
         assert!(!has_ended, "P2: an executor applies a transaction after {lease:?} ended");
+    }
+
+    /// Called for each executor when a block is first published.
+    pub fn check_self_fence(&self, status: &EngineStatus) {
+        let EngineStatus { lease, lease_margin, .. } = *status;
+        let has_ended = lease.is_some_and(|lease| self.get_state().has_lease_ended(lease));
+        assert!(
+            !has_ended || lease_margin.is_zero(),
+            "P2: {lease:?} ends {lease_margin:?} before its executor's self-fence"
+        );
     }
 
     /// Called when a client is told that a transaction was applied.

@@ -69,6 +69,8 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.client_connections_dropped", Faults::drop_client_connections),
     ("fault.connection_delay", Faults::delay_connections),
     ("fault.connection_reset", Faults::reset_connections),
+    ("fault.udp_blocked", Faults::block_udp),
+    ("fault.false_suspicion", Faults::suspect_executor),
     ("fault.random_links", Faults::block_random_links),
 ];
 

@@ -4,6 +4,7 @@ mod corruption;
 mod executors;
 mod kinds;
 mod ledger;
+mod liveness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -33,6 +34,8 @@ enum Undo {
     Unblock(ProcessIndex, ProcessIndex),
     RestoreDiskSpeed(ProcessIndex),
     RestoreDatagrams,
+    UnblockUdp(ProcessIndex),
+    EndFalseSuspicion,
     RestoreConnections(ProcessIndex),
     RestoreCredits(ProcessIndex),
     RestoreMemory(ProcessIndex),
@@ -187,6 +190,8 @@ impl Faults {
             }
             Undo::RestoreDiskSpeed(index) => context.disk_latencies[index] = NORMAL_DISK_LATENCY,
             Undo::RestoreDatagrams => context.network.loss_fault_count -= 1,
+            Undo::UnblockUdp(index) => context.udp_faults.block_counts[index] -= 1,
+            Undo::EndFalseSuspicion => liveness::set_false_suspicion(world, None),
             Undo::RestoreConnections(index) => context.network.delay_fault_counts[index] -= 1,
             Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
             Undo::RestoreMemory(index) => context.memory_fault_counts[index] -= 1,

@@ -1,6 +1,7 @@
 //! The executor's side of the ledger: its links, its lease, its feed and its loads.
 
 pub(super) mod download_monitor;
+pub(super) mod echoes;
 pub(super) mod feed;
 pub(super) mod flow_window;
 pub(super) mod lease;

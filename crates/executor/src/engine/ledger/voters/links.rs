@@ -45,6 +45,10 @@ pub(super) struct Link {
 }
 
 impl Link {
+    pub fn is_unanswered(&self) -> bool {
+        self.pending_since.is_some() || self.nonce.is_none()
+    }
+
     /// Whether the voter lags, or has yet to answer a request that long preceded `request_time`.
     pub fn is_faulty(&self, request_time: Time) -> bool {
         self.is_lagging

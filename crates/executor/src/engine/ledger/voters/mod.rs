@@ -246,6 +246,15 @@ impl Voters {
         }
     }
 
+    /// The voter's host may have dropped packets during its pause, and TCP repeats them only after a
+    /// backoff that can outlast the time for which the voter runs. A transfer has its own timeout.
+    pub fn handle_resumed_voter(&mut self, node: NodeIndex, now: Time) {
+        let has_transfer = self.find_source() == Some(node) && self.transfers.has_bulk_data();
+        if self.links[node].is_unanswered() && !has_transfer {
+            self.replace_link(node, now);
+        }
+    }
+
     fn replace_link(&mut self, node: NodeIndex, now: Time) {
         self.handle_disconnected(node);
         self.links.record_connect_attempt(node, now);

@@ -1,0 +1,268 @@
+//! The expiry of leases by the connected clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_consensus::Event;
+use leasehold_ledger_core::View;
+use leasehold_protocol::wire::{LedgerRequest, ProbeKey};
+use leasehold_protocol::{Demand, LeaseId, NodeIndex};
+
+use crate::fixture::*;
+
+const TTL: Duration = Duration::from_secs(6);
+const MAX_LOCKED_TIME: Duration = Duration::from_secs(15);
+/// The leader needs this long from a publication to the next seal.
+const BUILD_MS: u64 = 130;
+
+fn start_peer(index: NodeIndex) -> Arc<View> {
+    let mut peer = Node::start_voter(index);
+    peer.deliver_event(Event::Recovered);
+    peer.win_election();
+    peer.get_view()
+}
+
+/// Returns the leader of five connected voters, and a lease that has just been renewed.
+pub fn start_cluster() -> (Node, LeaseId) {
+    let mut node = Node::start_leading();
+    node.peers = (1..5).map(start_peer).collect();
+    let lease = node.register_lease();
+    for _ in 0..8 {
+        node.send_renewal(lease);
+        node.run_block();
+    }
+    (node, lease)
+}
+
+pub fn run_for(node: &mut Node, duration_ms: u64) {
+    node.advance_to(node.now + Duration::from_millis(duration_ms));
+}
+
+/// Runs one block, whose commit follows `delay_commit`. Returns whether `lease` is still live.
+pub fn run_delayed_block(
+    node: &mut Node,
+    lease: LeaseId,
+    delay_commit: impl FnOnce(&mut Node),
+) -> bool {
+    node.seal_block();
+    delay_commit(node);
+    node.commit_log();
+    !node.get_view().state.has_lease_ended(lease)
+}
+
+fn run_slow_block(node: &mut Node, lease: LeaseId, commit_ms: u64) -> bool {
+    run_delayed_block(node, lease, |node| run_for(node, commit_ms))
+}
+
+pub fn identify_lease(node: &mut Node, principal: usize, lease: LeaseId) -> ProbeKey {
+    let probe_key = ProbeKey::derive(&get_key(principal), CHAIN_ID, lease, 0);
+    let proof = create_proof(principal);
+    node.send_request(
+        principal,
+        LedgerRequest::IdentifyLease { lease, proof, probe_key, echo_number: 7 },
+    );
+    node.take_responses(principal);
+    probe_key
+}
+
+fn get_clock(node: &Node) -> Duration {
+    node.get_view().liveness.lock_monitor().get_clock()
+}
+
+fn set_false_suspicion(node: &Node, lease: LeaseId) {
+    node.get_view().liveness.lock_monitor().inject_false_suspicion(Some(lease));
+}
+
+/// Returns the time from the last commit's transmission to the self-fence that it has set.
+fn compute_fence_delay(node: &Node, lease: LeaseId) -> Duration {
+    let view = node.get_view();
+    let info = &view.state.find_lease(lease).unwrap().info;
+    // 390 ms per block, on a clock that runs 2% slower than the leader's.
+    Duration::from_millis(398 * info.expiry_height.count_since(info.renewal_height))
+}
+
+/// The executor sends a renewal just after a seal, which is the worst moment, and dies.
+fn assert_expiry_in_time(commit_times_ms: &[u64]) {
+    let (mut node, lease) = start_cluster();
+    let mut commit_times = commit_times_ms.iter().copied().cycle();
+    node.seal_block();
+    let send_time = node.now;
+    node.send_renewal(lease);
+    run_for(&mut node, commit_times.next().unwrap());
+    node.commit_log();
+    assert!(run_slow_block(&mut node, lease, commit_times.next().unwrap()));
+    let (fence_delay, mut seal_time) = (compute_fence_delay(&node, lease), node.now);
+    while run_delayed_block(&mut node, lease, |node| {
+        seal_time = node.now;
+        run_for(node, commit_times.next().unwrap());
+    }) {}
+    let (seal_delay, delay) = (seal_time - send_time, node.now - send_time);
+    assert!(seal_delay > fence_delay, "it precedes the fence: {seal_delay:?}");
+    assert!(delay <= MAX_LOCKED_TIME, "{delay:?} with commits of {commit_times_ms:?} ms");
+}
+
+#[test]
+fn expires_a_silent_lease_within_15_s_with_blocks_of_up_to_4500_ms() {
+    (0..=4500 - BUILD_MS).step_by(50).for_each(|commit_ms| assert_expiry_in_time(&[commit_ms]));
+}
+
+#[test]
+fn expires_a_silent_lease_within_15_s_with_uneven_blocks() {
+    for slow_ms in (1000..=4500 - BUILD_MS).step_by(250) {
+        for pattern in
+            [&[slow_ms, 0][..], &[0, slow_ms], &[0, 0, slow_ms], &[slow_ms, 900, slow_ms]]
+        {
+            assert_expiry_in_time(pattern);
+        }
+    }
+}
+
+#[test]
+fn counts_the_time_of_elections_toward_an_expiry() {
+    let (mut node, lease) = start_cluster();
+    let start_time = node.now;
+    while run_slow_block(&mut node, lease, 0) {
+        node.deliver_event(Event::Following { leader: None });
+        run_for(&mut node, 2000);
+        node.win_election();
+    }
+    let delay = node.now - start_time;
+    assert!((TTL..TTL + Duration::from_secs(3)).contains(&delay), "{delay:?}");
+}
+
+#[test]
+fn keeps_a_lease_whose_executor_only_asks_for_the_status_at_any_block_time() {
+    for (principal, commit_s) in [(EXECUTOR, 1), (EXECUTOR, 3), (EXECUTOR, 60), (BOB, 3)] {
+        let (mut node, lease) = start_cluster();
+        identify_lease(&mut node, principal, lease);
+        let request_statuses = |node: &mut Node| {
+            for _ in 0..commit_s {
+                node.send_request(principal, LedgerRequest::Status { id: 1 });
+                run_for(node, 1000);
+            }
+        };
+        let is_live = (0..12).all(|_| run_delayed_block(&mut node, lease, request_statuses));
+        assert_eq!(is_live, principal == EXECUTOR, "principal {principal}, {commit_s} s");
+    }
+}
+
+#[test]
+fn keeps_a_lease_whose_executor_reports_its_demand_within_each_ttl() {
+    let (mut node, lease) = start_cluster();
+    for index in 0..12 {
+        if index % 2 == 0 {
+            node.send_request(EXECUTOR, LedgerRequest::Demand(Demand::default()));
+        }
+        assert!(run_slow_block(&mut node, lease, 2500));
+    }
+}
+
+#[test]
+fn counts_no_pause_or_partition_toward_an_expiry() {
+    let count_live_blocks = |delay_commit: fn(&mut Node), has_elections: bool| {
+        let (mut node, lease) = start_cluster();
+        let run_block = |&index: &usize| {
+            let is_live = run_delayed_block(&mut node, lease, |node| {
+                if index < 3 {
+                    delay_commit(node)
+                }
+            });
+            if has_elections && index < 3 {
+                node.win_election();
+            }
+            is_live
+        };
+        (0..).take_while(run_block).count()
+    };
+    fn partition_voters(node: &mut Node, is_link_open: fn(NodeIndex, NodeIndex) -> bool) {
+        node.is_link_open = is_link_open;
+        run_for(node, 60_000);
+        node.is_link_open = |_, _| true;
+    }
+    let outages: [fn(&mut Node); 3] = [
+        |node| node.now += Duration::from_secs(60),
+        |node| partition_voters(node, |from, to| from / 2 == to / 2),
+        |node| partition_voters(node, |_, to| to == 1),
+    ];
+    let expected_count = count_live_blocks(|_| {}, false);
+    for (index, outage) in outages.into_iter().enumerate() {
+        for has_elections in [false, true] {
+            // The clock runs for 400 ms after the start of each partition.
+            let count = count_live_blocks(outage, has_elections);
+            assert!(
+                count + 2 >= expected_count,
+                "outage {index}: {count} of {expected_count} blocks"
+            );
+        }
+    }
+}
+
+#[test]
+fn counts_no_voter_that_is_recovering() {
+    let (mut node, _) = start_cluster();
+    node.peers = vec![start_peer(1), Node::start_voter(2).get_view()];
+    run_for(&mut node, 1000);
+    let clock = get_clock(&node);
+    run_for(&mut node, 10_000);
+    assert_eq!(get_clock(&node), clock);
+}
+
+#[test]
+fn gives_executors_time_to_answer_after_the_clock_has_jumped() {
+    let (mut node, lease) = start_cluster();
+    node.is_link_open = |from, to| from != 0 && to != 0;
+    run_for(&mut node, 20_000);
+    node.is_link_open = |_, _| true;
+    run_for(&mut node, 200);
+    assert!(get_clock(&node) > Duration::from_secs(20));
+    let live_count = (0..).take_while(|_| run_slow_block(&mut node, lease, 0)).count();
+    assert!((4..=6).contains(&live_count), "{live_count} blocks");
+}
+
+#[test]
+fn keeps_the_silence_of_a_lease_across_restarts_of_the_other_voters() {
+    let (mut node, lease) = start_cluster();
+    let start_time = node.now;
+    for index in 1..5 {
+        let mut peer = Node::start_voter(index);
+        peer.deliver_event(Event::Recovered);
+        peer.win_election();
+        assert_eq!(peer.register_lease(), lease);
+        node.peers[usize::from(index) - 1] = peer.get_view();
+        run_for(&mut node, 1500);
+    }
+    while run_slow_block(&mut node, lease, 0) {}
+    assert!(node.now - start_time < TTL + Duration::from_secs(1), "{:?}", node.now - start_time);
+}
+
+#[test]
+fn applies_a_renewal_that_arrives_just_before_a_timed_expiry() {
+    let (mut node, lease) = start_cluster();
+    assert!(run_slow_block(&mut node, lease, 10_000));
+    node.open_block();
+    node.send_renewal(lease);
+    assert!((0..4).all(|_| run_slow_block(&mut node, lease, 1100)));
+}
+
+#[test]
+fn a_false_suspicion_expires_no_lease_before_its_self_fence() {
+    for (has_election, commit_ms) in [(false, 0), (false, 1100), (true, 0), (true, 1100)] {
+        let (mut node, lease) = start_cluster();
+        // The previous renewal has elapsed, and the next one is only in the open block.
+        assert!(run_slow_block(&mut node, lease, 10_000));
+        set_false_suspicion(&node, lease);
+        let send_time = node.now;
+        node.send_renewal(lease);
+        assert!(run_slow_block(&mut node, lease, commit_ms));
+        let fence_delay = compute_fence_delay(&node, lease);
+        if has_election {
+            node.win_election();
+        }
+        while run_slow_block(&mut node, lease, commit_ms) {}
+        let seal_delay = node.now - send_time - Duration::from_millis(commit_ms);
+        assert!(
+            seal_delay > fence_delay,
+            "{seal_delay:?}, election: {has_election}, {commit_ms} ms"
+        );
+    }
+}
