@@ -5,7 +5,7 @@ import typescript from "typescript-eslint";
 
 export default defineConfig(
   // interpreter.ts is AssemblyScript.
-  { ignores: ["**/dist", "tests/cases/loads/interpreter.ts"] },
+  { ignores: ["**/dist", "tests/cases/support/interpreter.ts"] },
   js.configs.recommended,
   { languageOptions: { globals: globals.node } },
   { files: ["**/dashboard/*.js"], languageOptions: { globals: globals.browser } },

@@ -29,7 +29,7 @@ await runCase(async () => {
   });
   const client = await connect("deployment/profiles/game/profile.toml");
   const pid = await runCommand("pgrep -f '^/usr/local/bin/leasehold ledger .*/replica-1/'");
-  const script = `${CHECKOUT}/tests/cases/loads/change-memory.py`;
+  const script = `${CHECKOUT}/tests/cases/support/change-memory.py`;
   // The script can miss the record, so each attempt uses a new one.
   await waitUntil(
     "the memory has changed",

@@ -1,8 +1,8 @@
-// Runs a game's backend (backend-services.mjs and the payout_service example) through planned restarts,
-// and checks every balance, score and copy. Usage: PAYOUT_SERVICE=PATH node backend-load.mjs [SECONDS] [ACTION,...]
+// Runs a game's backend (support/backend-services.mjs and the payout_service example) through planned restarts,
+// and checks every balance, score and copy. Usage: node backend-load.mjs [SECONDS] [ACTION,...]
 import { fork, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { BINARY, Transaction, connect, sleep } from "../support/case.mjs";
@@ -70,7 +70,7 @@ async function restartNode(node, signal) {
 }
 function startService(role) {
   if (role === "payout") {
-    const child = spawn(process.env.PAYOUT_SERVICE, [], {
+    const child = spawn("target/release/examples/payout_service", [], {
       env: { LEASEHOLD_PROFILE: profile },
       stdio: "inherit",
     });
@@ -82,16 +82,16 @@ function startService(role) {
     );
     return (services[role] = child);
   }
-  services[role] = fork(new URL("backend-services.mjs", import.meta.url), [role, profile]).on(
-    "message",
-    (message) => {
-      const count = message.rollback ? `rollback during ${lastAction}` : message.count;
-      if (count) counts[count] = (counts[count] ?? 0) + 1;
-      if (message.violation) violations.push(`${getTime()} ${lastAction} ${message.violation}`);
-      if (message.token) services.players.send(message);
-      if ("score" in message) scores.set(message.name, message.score);
-    },
-  );
+  services[role] = fork(new URL("../support/backend-services.mjs", import.meta.url), [
+    role,
+    profile,
+  ]).on("message", (message) => {
+    const count = message.rollback ? `rollback during ${lastAction}` : message.count;
+    if (count) counts[count] = (counts[count] ?? 0) + 1;
+    if (message.violation) violations.push(`${getTime()} ${lastAction} ${message.violation}`);
+    if (message.token) services.players.send(message);
+    if ("score" in message) scores.set(message.name, message.score);
+  });
 }
 const actions = {
   async crash_service() {
@@ -195,7 +195,6 @@ try {
 Object.values(services).forEach((child) => child.kill("SIGKILL"));
 client.close();
 await stopCluster();
-if (!process.env.KEEP_DIRECTORY) rmSync(directory, { recursive: true });
 for (const name of Object.keys(counts).sort()) console.log(counts[name], name);
 console.log(violations.slice(0, 30).join("\n"));
 console.log(

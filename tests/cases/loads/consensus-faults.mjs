@@ -418,7 +418,7 @@ await runCase(async () => {
         await cluster.spawnProcess(
           [
             "python3",
-            new URL("change-memory.py", import.meta.url).pathname,
+            new URL("../support/change-memory.py", import.meta.url).pathname,
             node.child.pid,
             marker.toString("hex"),
           ],

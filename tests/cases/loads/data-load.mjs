@@ -1,8 +1,8 @@
 // Runs matches with many shapes of data, and matches with a program, under random faults. Compares
 // every ledger read, kept state, subscriber state and final state with a reference model.
-// Usage: node data-load.mjs [--seconds 90] [--seed 1] [--matches 40] [--writes-per-s N] [--module FILE] [--control]
-// --keep-added-keys never deletes a key that was added: see watch-misses-deletion-of-added-key.mjs.
-// FILE is interpreter.ts, compiled. Without it no match has a program. --control omits the faults.
+// Usage: node data-load.mjs [--seconds 90] [--seed 1] [--matches 40] [--writes-per-s N] [--control]
+// --keep-added-keys never deletes a key that was added: see watches/watch-misses-deletion-of-added-key.mjs.
+// --control omits the faults.
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { TIMEOUT, Transaction, isControl, runCase, sleep, withTimeout } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
@@ -450,8 +450,7 @@ await runCase({ ignoresRejections: true }, async () => {
     genesis: getOption("writes-per-s") && { writes_per_s: getOption("writes-per-s") },
   });
   const client = await cluster.connect();
-  const module = getOption("module"),
-    program = module && (await client.deployProgram(readFileSync(module)));
+  const program = await client.deployProgram(readFileSync("tests/cases/support/interpreter.wasm"));
   const workers = Array.from({ length: Number(getOption("matches", 40)) }, async (_, worker) => {
     for (let round = 0; isRunning && round < 200; round++)
       await runMatch(client, `m${worker}.${round}`, worker % 2 ? program : undefined).catch(

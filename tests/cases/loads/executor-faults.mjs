@@ -1,5 +1,5 @@
 // Runs matches with standbys under drains, kills, pauses, cuts and elections, and checks each
-// against a model. Needs its own network namespace, because it uses nft.
+// against a model.
 // Environment: SEED, SECONDS_TO_RUN, EXECUTORS, MATCHES, TTL, WRITES_PER_S, PER_WRITE, LARGE, FAULTS, SNAPSHOT_BYTES,
 // MORE_DRAINS (the probability that each other executor drains too), and BUSY: that many program matches cause rebalancing, and each fault then follows a round.
 import { execFileSync } from "node:child_process";

@@ -1,7 +1,7 @@
 /**
  * Starts bursts of large matches with standbys and joins while executors are paused, and a third one is drained.
  * Every transaction must commit, and afterwards each executor must take new matches.
- * Options: --seconds N, --keep DIRECTORY.
+ * Options: --seconds N.
  */
 import { randomBytes } from "node:crypto";
 import { Transaction, getOption, getTime, log, runCase, sleep } from "../support/case.mjs";

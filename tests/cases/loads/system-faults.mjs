@@ -1,7 +1,8 @@
 /**
  * Runs the workload under random faults, and checks the history.
  * Options: --seconds N, --matches N, --executors N, --faults REGEX, --concurrency N, --gap SECONDS,
- * --budget WRITES_PER_S, --churn SHARE, --padding BYTES,..., --standby (only such matches), --keep DIRECTORY.
+ * --budget WRITES_PER_S, --churn SHARE, --padding BYTES,..., --standby (only such matches).
+ * LOG_DIRECTORY also gets the history.
  */
 import { writeFileSync } from "node:fs";
 import { monitorEventLoopDelay } from "node:perf_hooks";
@@ -137,9 +138,9 @@ await runCase(async () => {
     for (const { match, detail } of [...byMatch.values()].slice(0, 4))
       console.log(`    ${match}: ${detail}`);
   }
-  if (hasFlag("keep"))
+  if (process.env.LOG_DIRECTORY)
     writeFileSync(
-      `${cluster.directory}/history.jsonl`,
+      `${cluster.directory}/logs/history.jsonl`,
       [...workload.matches, { blockTimes }].map(formatJson).join("\n"),
     );
   return {

@@ -1,8 +1,9 @@
 /**
  * Plays matches with programs, private records, shared wallets and seats, regions, quotas and watches
  * under random faults, and checks the history.
- * Options: --module FILE (interpreter.ts, compiled), --seconds N, --matches N, --faults REGEX,
- * --concurrency N, --gap SECONDS, --budget WRITES_PER_S, --standby (only such matches), --keep DIRECTORY.
+ * Options: --seconds N, --matches N, --faults REGEX,
+ * --concurrency N, --gap SECONDS, --budget WRITES_PER_S, --standby (only such matches).
+ * LOG_DIRECTORY also gets the history.
  */
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
@@ -82,7 +83,7 @@ await runCase(async () => {
   const regionByExecutor = Object.fromEntries(
     (await auditor.listLeases()).map((it) => [it.executor, it.region]),
   );
-  const program = await auditor.deployProgram(readFileSync(getOption("module", "")));
+  const program = await auditor.deployProgram(readFileSync("tests/cases/support/interpreter.wasm"));
   const [matches, violations, counts, faults, copies] = [[], [], {}, [], []];
   const countEvent = (name) => (counts[name] = (counts[name] ?? 0) + 1);
   const addViolation = (promise, match, detail) =>
@@ -938,9 +939,9 @@ await runCase(async () => {
     for (const { name, detail } of [...byName.values()].slice(0, 4))
       console.log(`    ${name}: ${detail}`);
   }
-  if (hasFlag("keep"))
+  if (process.env.LOG_DIRECTORY)
     writeFileSync(
-      `${cluster.directory}/history.jsonl`,
+      `${cluster.directory}/logs/history.jsonl`,
       matches.map((it) => formatJson({ ...it, copy: undefined })).join("\n"),
     );
   return {

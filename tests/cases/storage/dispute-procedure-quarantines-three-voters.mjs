@@ -35,7 +35,7 @@ async function corruptRecord(client, name) {
     await client.write(new Transaction().add(key, BALANCE));
     await sleep(1000);
     if (isControl) return true;
-    const script = `${CHECKOUT}/tests/cases/loads/change-memory.py`;
+    const script = `${CHECKOUT}/tests/cases/support/change-memory.py`;
     await runCommand(`python3 ${script} ${pid} ${marker.toString("hex")}`);
     const url = `https://${name}.example.net:7100/v1/records?key=${key}`;
     const body = await runCommand(`curl -s --cacert deployment/monitoring/ca.pem '${url}'`);

@@ -24,7 +24,7 @@ await runCase(async () => {
     deployment/manage restart ${name}`);
   const client = await connect("deployment/profiles/game/profile.toml");
   const pid = await runCommand(`pgrep -f '^/usr/local/bin/leasehold ledger .*/${name}/'`);
-  const script = `${CHECKOUT}/tests/cases/loads/change-memory.py`;
+  const script = `${CHECKOUT}/tests/cases/support/change-memory.py`;
   const readBalance = async () => {
     const url = `https://${name}.example.net:7100/v1/records?key=${key}`;
     const body = await runCommand(`curl -s --cacert deployment/monitoring/ca.pem '${url}'`);

@@ -1,7 +1,8 @@
-// The AssemblyScript program of data-load.mjs. An input is a list of operations on named records.
+// The AssemblyScript program of loads/data-load.mjs and loads/wide-history.mjs.
+// An input is a list of operations on named records.
 // Record 0 has five u64: the last call's ID, the last tick, the sum of elapsed_periods, a count of
 // violations that the program saw, and the number of calls.
-// Build: asc interpreter.ts --optimize --runtime stub --use abort= --enable simd --outFile FILE
+// scripts/build-programs builds interpreter.wasm.
 @external("leasehold_v1", "reply") declare function reply(address: usize, length: u32): void;
 @external("leasehold_v1", "reject") declare function reject(address: usize, length: u32): void;
 @external("leasehold_v1", "panic") declare function panic(address: usize, length: u32): void;

@@ -1,5 +1,5 @@
-// The services of backend-load.mjs. Arguments: ROLE PROFILE. They report to their parent over IPC.
-import { Transaction, connect, formatJson, sleep } from "../support/case.mjs";
+// The services of loads/backend-load.mjs. Arguments: ROLE PROFILE. They report to their parent over IPC.
+import { Transaction, connect, formatJson, sleep } from "./case.mjs";
 
 const [role, profile] = process.argv.slice(2);
 export const TABLE_COUNT = 24,
