@@ -105,7 +105,8 @@ impl From<&protocol::Effect> for Effect {
     fn from(effect: &protocol::Effect) -> Self {
         match effect {
             protocol::Effect::Done => Self::Done,
-            protocol::Effect::KeysAdded { delegation, .. } => {
+            protocol::Effect::KeysAdded { delegation, .. }
+            | protocol::Effect::KeysAddedBefore { delegation, .. } => {
                 Self::KeysAdded { delegation: delegation.0 }
             }
             protocol::Effect::Delegated { assignment, is_new } => {

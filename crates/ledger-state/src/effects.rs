@@ -57,6 +57,8 @@ pub(crate) struct EffectLog {
     pub transactions: Vec<IncludedTransaction>,
     pub lease_events: BTreeMap<LeaseId, Vec<LeaseEvent>>,
     event_count: usize,
+    pub allowance_changes: crate::allowances::AllowanceChanges,
+    pub allowances: BTreeMap<LeaseId, leasehold_protocol::Allowances>,
     pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
     pub delegation_changes: Vec<DelegationChange>,
     /// The names whose settlement has advanced.
@@ -227,7 +229,11 @@ impl BlockEffects {
             }
         }
         if !events.is_empty() {
-            events.extend(self.state.compute_allowances(lease).map(LeaseEvent::Allowances));
+            let allowances = match self.state.get_rules().tracks_allowances {
+                true => self.log.allowances.get(&lease).cloned(),
+                false => self.state.compute_allowances(lease),
+            };
+            events.extend(allowances.map(LeaseEvent::Allowances));
         }
         let intake = self.intake.get_or_init(|| Intake::new(&self.state));
         let move_bytes = intake.count_move_bytes(&self.state, lease);

@@ -35,6 +35,7 @@ define_rules! {
     charges_records: Three,
     limits_copied_pages: Five,
     limits_quota_reserve: Five,
+    tracks_allowances: Six,
 
     // Leases and placement
     claims_executor_names: Three,
@@ -82,6 +83,7 @@ define_rules! {
     counts_promoted_bytes: Five,
     tracks_deposit_targets: Five,
     indexes_deposits: Five,
+    marks_repeated_joins: Six,
 
     // Payments
     checks_final_credits: Five,
@@ -93,6 +95,7 @@ define_rules! {
     meters_rewritten_pages: Five,
     skips_freed_refund_sources: Five,
     funds_chained_refunds: Five,
+    pays_queued_payments_first: Six,
 
     // Private records
     refuses_overlapping_transfers: Three,

@@ -109,6 +109,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
             is_draining: false,
             intake_limit: 0,
             commit_lag_ms: 0,
+            confirms_allowances: false,
             checkpoints,
             utilization_percent: 0,
         };

@@ -247,6 +247,7 @@ async fn sign_commit(
         is_draining: false,
         intake_limit: 0,
         commit_lag_ms: 0,
+        confirms_allowances: false,
         checkpoints: checkpoints.collect(),
         utilization_percent: 0,
     };

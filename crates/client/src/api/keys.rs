@@ -149,19 +149,15 @@ impl AdditionBuilder {
         handle.check_admission().or_else(|it| if is_final_end(&it) { Ok(()) } else { Err(it) })?;
         let (delegation, added_keys) = (handle.get_number(), keys.clone());
         let request = AddKeys { delegation, keys, unlocked_keys, operations, refunds, request_id };
-        let mut known_count = 0;
-        handle.use_readable_check(|_, (table, _)| {
-            known_count = table.get_addition_count();
-            Ok(())
-        })?;
-        let submitted = handle.get_client().submit(Body::AddKeys(request)).await?;
-        let Effect::KeysAdded { delegation, addition_count } = submitted.effect else {
+        let effect = handle.get_client().submit(Body::AddKeys(request)).await?.effect;
+        let is_repetition = matches!(effect, Effect::KeysAddedBefore { .. });
+        let (Effect::KeysAdded { delegation, addition_count }
+        | Effect::KeysAddedBefore { delegation, addition_count }) = effect
+        else {
             return Err(Error::unexpected_response());
         };
-        let is_known = addition_count <= known_count;
         let addition = (delegation, addition_count);
-        let state =
-            wait_for_addition(&handle, addition, &added_keys, is_known, submitted.height).await?;
+        let state = wait_for_addition(&handle, addition, &added_keys, is_repetition).await?;
         handle.use_readable_check(|check, (table, _)| {
             check.added_table = Some(table.clone());
             Ok(())
@@ -171,14 +167,12 @@ impl AdditionBuilder {
 }
 
 /// Only the ledger knows an addition's result. Until a checkpoint covers it, a successor can decide
-/// it differently, and the name's outcome returns it. `is_known` means that the handle had seen the
-/// addition before the call, whose transaction is in the block at `receipt_height`.
+/// it differently, and the name's outcome returns it.
 async fn wait_for_addition(
     handle: &Delegation,
     (delegation, addition): (DelegationNumber, u32),
     keys: &KeyList,
-    is_known: bool,
-    receipt_height: Height,
+    is_repetition: bool,
 ) -> Result<Arc<State>> {
     let client = handle.get_client();
     let (deadline, mut delay) =
@@ -207,14 +201,6 @@ async fn wait_for_addition(
             }
         }
         if is_committed {
-            // A checkpoint can cover only the additions of earlier blocks.
-            let is_repetition = is_known
-                || joined_state.is_none()
-                    && read_error.is_none()
-                    && matches!(
-                        read_latest_info(handle).await,
-                        Ok((_, Some(info))) if info.committed_height <= receipt_height
-                    );
             return joined_state.ok_or_else(|| match read_error {
                 Some(error) => {
                     describe_unusable(&format!("they joined and paid, but then {error}"))

@@ -184,6 +184,7 @@ impl Engine {
             now,
             lease: self.lease.get_id()?,
             height: self.feed.get_height(),
+            feed_height: self.feed.get_height(),
             copy_bytes: self.feed.get_copy_bytes(),
             is_draining: self.lease.is_draining(),
             utilization_percent: self.utilization.get_percent(),

@@ -64,6 +64,7 @@ fn leaves_a_failed_part_out_and_charges_the_rest_alike_on_a_follower() {
         is_draining: false,
         intake_limit: 0,
         commit_lag_ms: 0,
+        confirms_allowances: false,
         checkpoints: Vec::new(),
         utilization_percent: 0,
     };

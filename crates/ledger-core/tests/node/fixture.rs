@@ -244,6 +244,7 @@ impl Node {
             is_draining: false,
             intake_limit: 0,
             commit_lag_ms: 0,
+            confirms_allowances: false,
             checkpoints: Vec::new(),
             utilization_percent: 0,
         };

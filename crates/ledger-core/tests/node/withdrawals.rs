@@ -52,6 +52,7 @@ fn hand_back(node: &mut Node, lease: LeaseId, number: u64) {
         is_draining: false,
         intake_limit: 0,
         commit_lag_ms: 0,
+        confirms_allowances: false,
         checkpoints: vec![checkpoint],
         utilization_percent: 0,
     };

@@ -255,7 +255,11 @@ impl State {
         if earlier.checksum != compute_content_digest(request) as u32 {
             return Err(Error::NameConflict { name: request.request_id.clone(), delegation });
         }
-        let effect = Effect::KeysAdded { delegation, addition_count: earlier.addition };
+        let addition_count = earlier.addition;
+        let effect = match self.get_rules().marks_repeated_joins {
+            true => Effect::KeysAddedBefore { delegation, addition_count },
+            false => Effect::KeysAdded { delegation, addition_count },
+        };
         match self.get_addition_status(delegation, earlier.addition)? {
             AdditionStatus::Returned(_) if earlier.is_refundable => Ok(None),
             AdditionStatus::Returned(cause) => Err(Error::JoinRefunded { delegation, cause }),

@@ -66,6 +66,10 @@ impl PendingBlock {
             (info.renewal_height, info.expiry_height) = (height, expiry_height);
             info.is_draining = is_draining;
         });
+        if commit.confirms_allowances {
+            let confirmed = self.log.allowance_changes.confirmations.entry(lease).or_default();
+            *confirmed = commit.reference_height.max(*confirmed);
+        }
         self.log.commit_lag_ms = self.log.commit_lag_ms.max(commit.commit_lag_ms);
         let event = LeaseEvent::Committed { id, expiry_height, failures: failures.clone() };
         self.log.push_event(lease, event);

@@ -254,6 +254,10 @@ impl PendingBlock {
                 members.iter().map(|it| u64::from(it.notice.byte_count)).sum::<u64>();
         });
         self.log.promoted_count += if is_switch { 0 } else { members.len() as u64 };
+        let promotions = &mut self.log.allowance_changes.promotions;
+        if !members.is_empty() && !promotions.contains(&(old.primary, primary)) {
+            promotions.push((old.primary, primary));
+        }
         self.log.switched_groups.extend(is_switch.then_some(group));
         self.log.push_event(primary, LeaseEvent::Promoted { group, members });
         self.end_surplus_groups(&group);

@@ -76,7 +76,8 @@ pub struct PendingBlock {
     created_work: usize,
     /// The payments that this block may still make without a charge: see [`settlement`].
     payment_quota: usize,
-    /// The same for the payments that transactions need before their own operations.
+    reserved_payments: settlement::ReservedPayments,
+    /// As `payment_quota`, for the payments that transactions need before their own operations.
     prerequisite_quota: usize,
     /// The full pages of the records that payments have rewritten: see [`settlement`].
     rewritten_page_count: usize,
@@ -111,6 +112,7 @@ impl State {
         let block_writes = self.get_parameters().budget.get_block_writes();
         let mut pending = PendingBlock::new(state, block_writes.min(MAX_BLOCK_TRANSACTIONS));
         pending.parent = Some(self.clone());
+        pending.reserve_payments();
         if !self.get_rules().fits_default_limits && rules.fits_default_limits {
             pending.fit_default_limits();
         }
@@ -134,6 +136,7 @@ impl PendingBlock {
                 transactions: Vec::new(),
             },
             payment_quota: state.limit_page_quota(state.get_payment_quota()),
+            reserved_payments: Default::default(),
             prerequisite_quota: state.get_payment_quota(),
             rewritten_page_count: 0,
             prefix_key_count: 0,
@@ -221,6 +224,10 @@ impl PendingBlock {
         self.request_rebalancing();
         self.continue_settlements();
         self.run_cleanup();
+        if self.state.get_rules().tracks_allowances {
+            let leases = self.log.lease_events.keys().copied();
+            self.log.allowances = self.state.grant_allowances(leases, &self.log.allowance_changes);
+        }
         if self.state.get_rules().records_history {
             let digest = &mut self.state.header.history_digest;
             *digest = self.log.extend_digest(*digest);

@@ -43,7 +43,15 @@ impl PendingBlock {
             _ => false,
         };
         let before = [self.state.get_quota(signer), self.state.get_chain_quota()];
-        if before.iter().all(|quota| quota.get_free_bytes() >= TRIAL_FREE_BYTES) {
+        // A reserve is beyond the limit, whatever executors have claimed.
+        let limits = match has_reserve {
+            true => before.map(|quota| quota.limit_bytes),
+            false => [Some(signer), None].map(|id| self.state.get_growth_limit(id)),
+        };
+        let is_far = |(quota, limit): (&Quota, u64)| {
+            limit.saturating_sub(quota.usage.get_total_bytes()) >= TRIAL_FREE_BYTES
+        };
+        if before.iter().zip(limits).all(is_far) {
             return Ok(());
         }
         let mut trial = self.create_trial();
@@ -58,7 +66,10 @@ impl PendingBlock {
             self.measure_settled_quotas(body, signer, &trial.state).unwrap_or(before)
         });
         for (index, (subject, after)) in subjects.into_iter().zip(after).enumerate() {
-            let Quota { usage, limit_bytes: limit } = after;
+            let usage = after.usage;
+            // The transaction may itself change the limit.
+            let is_same = after.limit_bytes == before[index].limit_bytes;
+            let limit = if is_same { limits[index] } else { after.limit_bytes };
             let reserve = compute_reserve_bytes(limit) * u64::from(has_reserve);
             let size = usage.get_total_bytes();
             let exceeds = |base: &[Quota; 2]| has_grown(&base[index].usage, &usage);
@@ -120,6 +131,7 @@ impl PendingBlock {
     }
 
     pub(super) fn apply_quota_change(&mut self, change: &QuotaChange) -> Result<Effect, Error> {
+        let earlier = self.state.clone();
         match *change {
             QuotaChange::Chain(limit_bytes) => self.state.header.max_state_bytes = limit_bytes,
             QuotaChange::Default(limit_bytes) => {
@@ -131,6 +143,7 @@ impl PendingBlock {
                 self.state.update_account(id, |account| account.quota_bytes = limit_bytes);
             }
         }
+        self.state.drop_lowered_claims(&earlier);
         Ok(Effect::Done)
     }
 

@@ -23,6 +23,8 @@ use crate::tables::tasks::Task;
 
 /// A payment takes 2 to 5 µs.
 const BLOCK_PAYMENTS: usize = 8192;
+/// While long waiting lists are queued, they get at least this fraction of a block's payments.
+const WAITING_LIST_DIVISOR: usize = 8;
 /// A payment rewrites its whole record, so it counts once more for each of these.
 pub(super) const PAYMENT_PAGE_BYTES: usize = crate::copy_quotas::PAGE_BYTES;
 /// The refunds that one transaction may run before its own operations. It covers the refunds and
@@ -30,6 +32,13 @@ pub(super) const PAYMENT_PAGE_BYTES: usize = crate::copy_quotas::PAGE_BYTES;
 const TRANSACTION_PAYMENTS: usize = 4 * MAX_REFUNDS;
 /// The cleanup work of a refund: it logs its debit, its credit and the change of its target.
 const WRITES_PER_REFUND: usize = 3;
+
+/// The parts of a block's payment quota that only the queues of earlier blocks may start on.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReservedPayments {
+    settlement_count: usize,
+    waiting_list_count: usize,
+}
 
 /// What must happen before a transaction can take its records.
 #[derive(Clone, Default)]
@@ -136,10 +145,29 @@ impl PendingBlock {
         }
     }
 
+    /// Precedes the block's transactions. While payments are queued, new ones queue behind them.
+    pub(super) fn reserve_payments(&mut self) {
+        if !self.state.get_rules().pays_queued_payments_first {
+            return;
+        }
+        let is_queued = |task| self.state.maps.tasks.has_due_task(task, self.state.header.height);
+        if is_queued(Task::ApplyCredits) {
+            self.reserved_payments.waiting_list_count = self.payment_quota / WAITING_LIST_DIVISOR;
+            self.payment_quota -= self.reserved_payments.waiting_list_count;
+        }
+        if is_queued(Task::Settle) {
+            self.reserved_payments.settlement_count = std::mem::take(&mut self.payment_quota);
+        }
+    }
+
     /// Makes queued payments until the block's quota is used up. One delegation's long waiting list
-    /// comes last, so that it delays no other delegation.
+    /// comes last, so that it delays no other delegation beyond its reserved part.
     pub(super) fn continue_settlements(&mut self) {
-        for task in [Task::Settle, Task::ApplyCredits] {
+        let ReservedPayments { settlement_count, waiting_list_count } = self.reserved_payments;
+        for (task, reserved_count) in
+            [(Task::Settle, settlement_count), (Task::ApplyCredits, waiting_list_count)]
+        {
+            self.payment_quota += reserved_count;
             while self.payment_quota > 0
                 && let Some(subject) = self.take_due_task(task)
             {

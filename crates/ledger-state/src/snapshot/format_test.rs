@@ -65,6 +65,9 @@ fn add_stored_types(format: Format) -> Format {
         .add_type::<Lease>("lease")
         .add_type::<(Delegation, SharedParts)>("delegation")
         .add_type::<Account>("accounts")
+        .add_type::<Vec<(Option<leasehold_protocol::PrincipalId>, crate::allowances::Claim)>>(
+            "lease_claims",
+        )
         .add_type::<DelegationInfo>("archive")
         .add_type::<leasehold_protocol::GroupInfo>("groups")
         .add_type::<NameEntry>("names")

@@ -86,7 +86,21 @@ impl DelegationIndexes {
         entries.into_iter().map(|(_, number)| number).collect()
     }
 
-    pub fn count_active_by_owner(&self, lease: LeaseId) -> BTreeMap<PrincipalId, usize> {
+    /// `active_count` is that of all owners. A lease with one owner needs no scan.
+    pub fn count_active_by_owner(
+        &self,
+        lease: LeaseId,
+        active_count: usize,
+    ) -> BTreeMap<PrincipalId, usize> {
+        if let Some((owner, _)) = self.iterate_active(lease).next()
+            && [&self.lease_delegations, &self.revocations].into_iter().all(|set| {
+                let first = u64::from(owner.0);
+                set.iterate_second_fields(lease.0, 0).next().is_none_or(|other| other == first)
+                    && set.iterate_second_fields(lease.0, first + 1).next().is_none()
+            })
+        {
+            return BTreeMap::from([(owner, active_count)]);
+        }
         let mut counts = BTreeMap::new();
         self.iterate_active(lease).for_each(|(owner, _)| *counts.entry(owner).or_default() += 1);
         counts

@@ -35,6 +35,7 @@ define_map_set! {
         pub tasks: tasks::Tasks,
         pub principals: principals::PrincipalIndexes,
         pub accounts: usage::Accounts,
+        pub allowances: crate::allowances::OutstandingAllowances,
         pub executors: executors::Executors,
         pub groups: groups::Groups,
         pub models: models::Models,

@@ -51,13 +51,22 @@ impl Tasks {
         self.tasks.insert(&key, &[]);
     }
 
+    /// Returns the key of the oldest task of this kind if it is due at `height`.
+    fn find_due_key(&self, task: Task, height: Height) -> Option<&[u8]> {
+        let end = encode_tuple(&[task as u64, (height + 1).0]);
+        let (key, _) = self.tasks.iterate_from(&encode_tuple(&[task as u64])).next()?;
+        (key < &end[..]).then_some(key)
+    }
+
+    pub fn has_due_task(&self, task: Task, height: Height) -> bool {
+        self.find_due_key(task, height).is_some()
+    }
+
     /// Removes the oldest task of this kind if it is due at `height`, and returns its subject.
     pub fn take_due_task(&mut self, task: Task, height: Height) -> Option<Vec<u8>> {
-        let end = encode_tuple(&[task as u64, (height + 1).0]);
-        let first = self.tasks.iterate_from(&encode_tuple(&[task as u64])).next();
-        let mut key = first.filter(|&(key, _)| key < &end[..])?.0.to_vec();
+        let mut key = self.find_due_key(task, height)?.to_vec();
         self.tasks.remove(&key);
-        Some(key.split_off(end.len()))
+        Some(key.split_off(size_of::<[u64; 2]>()))
     }
 
     pub fn postpone_all(&mut self, block_count: u64) {

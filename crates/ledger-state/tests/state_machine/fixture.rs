@@ -319,6 +319,7 @@ impl Ledger {
             is_draining: false,
             intake_limit: 0,
             commit_lag_ms: 0,
+            confirms_allowances: true,
             checkpoints,
             utilization_percent: 0,
         })

@@ -172,7 +172,10 @@ fn repeated_purchase_is_charged_once() {
         operations: encode_operations(&[create_transfer(1, 2, 30)]),
         ..create_addition(game.assignment.number, &["item"])
     };
-    let effect = submit_join(&mut ledger, &purchase).unwrap();
+    let (delegation, addition_count) = (game.assignment.number, 1);
+    let effect = submit_join(&mut ledger, &purchase);
+    assert_eq!(effect, Ok(Effect::KeysAdded { delegation, addition_count }));
+    let effect = Effect::KeysAddedBefore { delegation, addition_count };
     assert_eq!(submit_join(&mut ledger, &purchase), Ok(effect.clone()));
     game.load_additions(&ledger);
     game.commit(&mut ledger, None);

@@ -17,6 +17,7 @@ fn create_drain(ledger: &Ledger, assignment: Assignment) -> Body {
         is_draining: true,
         intake_limit: 0,
         commit_lag_ms: 0,
+        confirms_allowances: false,
         checkpoints: vec![ledger.create_update(assignment.number, "moved", Some(Ending::Moved))],
         utilization_percent: 0,
     })

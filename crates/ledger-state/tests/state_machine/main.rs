@@ -1,6 +1,7 @@
 //! Tests of the state machine through its public interface.
 
 mod administrator;
+mod allowances;
 mod blocks;
 mod colliding_checksum;
 mod credits;

@@ -53,6 +53,7 @@ fn skips_draining_cordoned_and_late_leases() {
         is_draining: true,
         intake_limit: 0,
         commit_lag_ms: 0,
+        confirms_allowances: false,
         checkpoints: vec![],
         utilization_percent: 0,
     };

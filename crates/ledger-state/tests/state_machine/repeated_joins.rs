@@ -17,17 +17,20 @@ fn repeated_join_is_refused_once_another_has_taken_its_key() {
         let effect = submit_join(&mut ledger, "ann");
         game.load_additions(&ledger);
         game.commit(&mut ledger, None);
-        assert_eq!(submit_join(&mut ledger, "ann"), effect);
+        let delegation = assignment.number;
+        assert_eq!(effect, Ok(Effect::KeysAdded { delegation, addition_count: 1 }));
+        let repeated = |addition_count| Ok(Effect::KeysAddedBefore { delegation, addition_count });
+        assert_eq!(submit_join(&mut ledger, "ann"), repeated(1));
 
         game.apply(&[], &["seat"]).unwrap();
         game.commit(&mut ledger, None);
-        let other_effect = submit_join(&mut ledger, other_id).unwrap();
+        submit_join(&mut ledger, other_id).unwrap();
         assert_matches!(submit_join(&mut ledger, "ann"), Err(Error::AlreadyAdded { .. }));
         game.load_additions(&ledger);
         game.commit(&mut ledger, None);
         assert_matches!(submit_join(&mut ledger, "ann"), Err(Error::AlreadyAdded { .. }));
         if !other_id.is_empty() {
-            assert_eq!(submit_join(&mut ledger, other_id), Ok(other_effect));
+            assert_eq!(submit_join(&mut ledger, other_id), repeated(2));
         }
     }
 }

@@ -244,3 +244,33 @@ fn check_final_credits_per_block(max_state_bytes: Option<u64>, max_count: u64, b
     assert_eq!(held_count, 0);
     assert!(targets.iter().all(|target| read_balance(&ledger, target) == (1, 0)));
 }
+
+#[test]
+fn queued_refunds_and_waiting_lists_advance_while_new_outcomes_fill_each_block() {
+    const BLOCK_OUTCOMES: usize = 80;
+    let mut ledger = create_funded_ledger();
+    let numbers = revert_matches(&mut ledger, 3 * BLOCK_OUTCOMES);
+    ledger.register_lease("second");
+    let zone = delegate_prefix(&mut ledger, "zone", "p/").unwrap();
+    for batch in 0..12 {
+        let targets: Vec<_> = (0..1000).map(|index| format!("p/{batch}/{index}")).collect();
+        let credits: Vec<_> = targets.iter().map(|target| create_credit(0, target, 1)).collect();
+        ledger.submit(OWNER, create_write(&["bank"], &credits)).unwrap();
+        ledger.advance_blocks(1);
+    }
+    Match::load(&ledger, zone).commit(&mut ledger, create_finish(""));
+    let mut held_amount = audit_block(&ledger);
+    assert!(held_amount > 1024, "{held_amount}");
+
+    for (index, batch) in numbers.chunks(BLOCK_OUTCOMES).enumerate() {
+        ledger.submit(OWNER, Body::Close(batch.to_vec())).unwrap();
+        let is_refunded =
+            |number: &DelegationNumber| read_balance(&ledger, &format!("wallet/{number}/0")).0 == 1;
+        let closed = &numbers[..(index + 1) * BLOCK_OUTCOMES];
+        let refunded_count = closed.iter().take_while(|number| is_refunded(number)).count();
+        assert!((55 * (index + 1)..closed.len()).contains(&refunded_count), "{refunded_count}");
+        assert!(!closed[refunded_count..].iter().any(is_refunded), "a refund overtook another");
+        let previous_amount = std::mem::replace(&mut held_amount, audit_block(&ledger));
+        assert!(held_amount < previous_amount || held_amount == 0, "{held_amount} stays held");
+    }
+}

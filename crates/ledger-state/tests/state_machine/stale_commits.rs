@@ -81,6 +81,7 @@ fn delayed_renewal_gains_nothing_and_a_commit_precedes_the_expiry() {
         is_draining: false,
         intake_limit: 0,
         commit_lag_ms: 0,
+        confirms_allowances: false,
         checkpoints: vec![],
         utilization_percent: 0,
     };

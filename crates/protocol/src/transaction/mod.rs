@@ -2,6 +2,7 @@
 //!
 //! The encoding is a version, the postcard encoding of [`Transaction`], and a signature.
 
+mod commit_encoding;
 mod kind;
 mod version_1;
 mod version_2;
@@ -199,7 +200,7 @@ pub struct AddKeys {
     pub request_id: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
     pub lease: LeaseId,
     /// The last block that the executor has processed.
@@ -214,8 +215,10 @@ pub struct Commit {
     /// The recent busy share of the executor's event loop. It is 100 only while that falls behind,
     /// and 0 only if the executor does not measure it.
     pub utilization_percent: u8,
+    /// The executor has processed the block at `reference_height`, and its uncommitted growth is
+    /// within the allowances that it has.
+    pub confirms_allowances: bool,
     /// For distinct delegations. Ascending order has the shortest encoding.
-    #[serde(with = "crate::checkpoint::list")]
     pub checkpoints: Vec<Checkpoint>,
 }
 
@@ -444,4 +447,9 @@ pub enum Effect {
     /// The fields of `Delegated` for each request, or `None` if it failed. Errors are omitted to
     /// bound the receipt's size: a request that is repeated alone gets its own.
     DelegatedBatch(Vec<Option<(Assignment, bool)>>),
+    /// The `KeysAdded` of an earlier transaction with the same request. This one changed nothing.
+    KeysAddedBefore {
+        delegation: DelegationNumber,
+        addition_count: u32,
+    },
 }

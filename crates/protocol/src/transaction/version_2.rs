@@ -238,6 +238,7 @@ impl From<Commit> for super::Commit {
             is_draining: old.is_draining,
             intake_limit: old.intake_limit,
             commit_lag_ms: old.commit_lag_ms,
+            confirms_allowances: false,
             utilization_percent: 0,
             checkpoints: old.checkpoints,
         }

@@ -83,10 +83,10 @@ impl KeyHistory {
                 ) => vec![keys, unlocked_keys],
                 (Body::AddKeys(request), &Effect::KeysAdded { delegation, addition_count }) => {
                     let id = (get_origin(state, delegation), addition_count);
-                    // A repeated request gets the effect of the first.
-                    if self.additions.contains_key(&id) {
-                        continue;
-                    }
+                    assert!(
+                        !self.additions.contains_key(&id),
+                        "keys: addition {id:?} is new twice"
+                    );
                     let deposits = self.list_deposits(previous_state, request, id.0, &unlocked);
                     let is_unpaid = |key: &&str| deposits.iter().all(|it| it.target != *key);
                     unpaid_keys = KeyList::new(request.unlocked_keys.iter().filter(is_unpaid))

@@ -318,7 +318,8 @@ impl Workload {
             (Request::DirectWrite(transfer), Ok(Reply::Submitted(submitted))) => {
                 checker.model.check_outcome(transfer, true);
                 match submitted.effect {
-                    leasehold_protocol::Effect::KeysAdded { .. } => "client.keys_added",
+                    leasehold_protocol::Effect::KeysAdded { .. }
+                    | leasehold_protocol::Effect::KeysAddedBefore { .. } => "client.keys_added",
                     _ => "client.write_committed",
                 }
             }

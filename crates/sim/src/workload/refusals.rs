@@ -132,6 +132,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             is_draining: true,
             intake_limit: 0,
             commit_lag_ms: 0,
+            confirms_allowances: false,
             checkpoints: Vec::new(),
             utilization_percent: 0,
         }),

@@ -61,6 +61,8 @@ pub(in crate::engine) struct CommitContext<'a> {
     pub height: Height,
     /// That of the last `FeedBlock`.
     pub copy_bytes: u64,
+    /// The last processed block. A renewal's `height` can be later.
+    pub feed_height: Height,
     pub is_draining: bool,
     pub utilization_percent: u8,
     pub config: &'a EngineConfig,
@@ -102,6 +104,8 @@ impl CommitContext<'_> {
                 intake_limit: self.voters.transfers.loader.get_intake_limit(),
                 commit_lag_ms,
                 utilization_percent: self.utilization_percent,
+                confirms_allowances: self.height <= self.feed_height
+                    && !self.delegations.capacity.is_overdrawn(),
                 checkpoints,
             }),
         }

@@ -63,7 +63,12 @@ impl Feed {
         is_behind
     }
 
-    pub fn push_block(&mut self, block: FeedBlock) {
+    pub fn push_block(&mut self, mut block: FeedBlock) {
+        // Requests run between a block's events. Once its checkpoints count as committed, they must
+        // not use the previous allowance again.
+        if matches!(block.events.last(), Some(LeaseEvent::Allowances(_))) {
+            block.events.rotate_right(1);
+        }
         (self.move_bytes, self.copy_bytes) = (block.move_bytes, block.copy_bytes);
         self.blocks.push_back((block.height, block.events.into_iter()));
     }

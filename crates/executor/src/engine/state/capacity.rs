@@ -87,16 +87,21 @@ impl Capacity {
         }
     }
 
-    /// Returns the owners whose uncommitted growth exceeds an allowance that has shrunk since.
-    pub fn list_overdrawn_owners(&self) -> FxHashSet<PrincipalId> {
+    /// Yields the owners whose uncommitted growth exceeds an allowance that has shrunk since.
+    pub fn iterate_overdrawn_owners(&self) -> impl Iterator<Item = PrincipalId> {
         let is_chain_overdrawn = self.uncommitted_bytes > self.shared_bytes;
-        let is_overdrawn = |&OwnerGrowth { uncommitted_bytes, allowance, .. }: &OwnerGrowth| {
-            allowance.is_some_and(|allowance| {
-                uncommitted_bytes > allowance
-                    || (is_chain_overdrawn && uncommitted_bytes > self.reserved_bytes)
-            })
-        };
-        self.owners.iter().filter(|(_, it)| is_overdrawn(it)).map(|(&owner, _)| owner).collect()
+        let is_overdrawn =
+            move |&OwnerGrowth { uncommitted_bytes, allowance, .. }: &OwnerGrowth| {
+                allowance.is_some_and(|allowance| {
+                    uncommitted_bytes > allowance
+                        || (is_chain_overdrawn && uncommitted_bytes > self.reserved_bytes)
+                })
+            };
+        self.owners.iter().filter(move |(_, growth)| is_overdrawn(growth)).map(|(&owner, _)| owner)
+    }
+
+    pub fn is_overdrawn(&self) -> bool {
+        self.iterate_overdrawn_owners().next().is_some()
     }
 
     /// To be called when no delegation is left.

@@ -301,10 +301,10 @@ impl Delegations {
         }
     }
 
-    /// The ledger counts only committed growth, so it has given the excess over a reduced allowance
-    /// to other executors too. That excess must not wait for a checkpoint interval.
+    /// The ledger reserves the earlier allowance until the excess over a reduced one has committed,
+    /// so that excess must not wait for a checkpoint interval.
     pub fn commit_excess_growth(&mut self, now: Time) {
-        let owners = self.capacity.list_overdrawn_owners();
+        let owners = BTreeSet::from_iter(self.capacity.iterate_overdrawn_owners());
         if owners.is_empty() {
             return;
         }

@@ -1,13 +1,19 @@
 //! Divides the free bytes of each quota among the executors, which apply growth without asking.
 //!
-//! Over all leases, the allowances sum to at most the free bytes of each quota.
+//! The shares of one division sum to at most the free bytes of each quota. [`outstanding`] accounts
+//! for the earlier divisions that executors may still be using.
 //!
 //! An executor cannot know whether a finish's credits create records, and finishes must continue at a
 //! limit. So their credits also have a reserve beyond it, which only their real growth uses up.
 
+mod outstanding;
+
 use leasehold_protocol::limits::MAX_DELEGATION_BYTES;
 use leasehold_protocol::{Allowances, LeaseId, PrincipalId, Quota};
 
+#[cfg(test)]
+pub(crate) use self::outstanding::Claim;
+pub(crate) use self::outstanding::{AllowanceChanges, OutstandingAllowances};
 use crate::State;
 use crate::store::encode_tuple;
 
@@ -28,6 +34,10 @@ struct LeaseShare {
     credit_bytes: u64,
 }
 
+fn compute_max_pool_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / POOL_DIVISOR).max(MIN_POOL_BYTES)
+}
+
 /// The key in `Accounts` of the used part of a principal's reserve, or with `None` of the chain's.
 fn encode_reserve_key(owner: Option<PrincipalId>) -> Vec<u8> {
     encode_tuple(&[u64::MAX, owner.map_or(u64::MAX, |id| id.0.into())]).to_vec()
@@ -36,7 +46,8 @@ fn encode_reserve_key(owner: Option<PrincipalId>) -> Vec<u8> {
 impl State {
     /// Returns `None` if `lease` has no delegation.
     pub(crate) fn compute_allowances(&self, lease: LeaseId) -> Option<Allowances> {
-        let counts = self.maps.indexes.count_active_by_owner(lease);
+        let active_count = self.find_lease(lease)?.info.delegation_count as usize;
+        let counts = self.maps.indexes.count_active_by_owner(lease, active_count);
         counts.first_key_value()?;
         let max_bytes = MAX_DELEGATION_BYTES as u64;
         let divide_own_quota = |(&owner, &count): (&PrincipalId, &usize)| {
@@ -103,7 +114,7 @@ impl State {
             let half = byte_count / 2;
             (u128::from(half) * count as u128 / u128::from(total_count)) as u64 + half / lease_count
         };
-        let max_pool_bytes = (quota.limit_bytes / POOL_DIVISOR).max(MIN_POOL_BYTES);
+        let max_pool_bytes = compute_max_pool_bytes(quota.limit_bytes);
         let pool_bytes = free_bytes.min(max_pool_bytes);
         let reserve_bytes = max_pool_bytes / CREDIT_RESERVE_DIVISOR;
         LeaseShare {
