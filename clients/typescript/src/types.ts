@@ -36,6 +36,8 @@ export type Refusal = Variants<{
   name_used: { name: string; reason: string };
   join_refunded: { delegation: number };
   already_added: { delegation: number; key: string };
+  /** An error of a later release. */
+  other: { code: string };
 }>;
 
 export type OperationFailure = Variants<{

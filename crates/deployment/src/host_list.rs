@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use leasehold_config::{
     ConfigError, DEFAULT_EXECUTOR_CAPACITY, InvalidKey, load_versioned_toml, trim_label,
 };
+pub use leasehold_protocol::format_ledger_name;
 use leasehold_protocol::limits::{MAX_KEY_BYTES, VOTER_COUNT};
 use leasehold_protocol::{NodeIndex, Parameters};
 use serde::Deserialize;
@@ -242,14 +243,6 @@ fn enumerate_keys<'a, T>(
 ) -> Vec<(String, &'a String)> {
     let entries = entries.iter().enumerate();
     entries.map(|(index, entry)| (format!("{array}[{index}]{field}"), get_field(entry))).collect()
-}
-
-/// The voters have the first indexes, and the replicas the rest.
-pub fn format_ledger_name(index: usize) -> String {
-    match index.checked_sub(VOTER_COUNT) {
-        None => format!("ledger-{}", index + 1),
-        Some(replica_index) => format!("replica-{}", replica_index + 1),
-    }
 }
 
 pub fn join_address(host: &str, port: u16) -> String {

@@ -9,7 +9,7 @@ mod layout;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
@@ -17,7 +17,12 @@ use self::layout::ADDED_PREFIX;
 
 const UPDATE_VARIABLE: &str = "LEASEHOLD_UPDATE_FORMATS";
 
+fn get_pin_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("pins")
+}
+
 pub struct Format {
+    name: String,
     file_name: String,
     lines: BTreeSet<String>,
     allows_appended_variants: bool,
@@ -27,6 +32,7 @@ impl Format {
     /// `version` must be the constant that the program writes.
     pub fn new(name: &str, version: impl Display) -> Self {
         Self {
+            name: name.to_owned(),
             file_name: format!("{name}-v{version}.txt"),
             lines: BTreeSet::new(),
             allows_appended_variants: false,
@@ -64,19 +70,47 @@ impl Format {
 
     #[track_caller]
     pub fn assert_pinned(self) {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("pins");
         let is_update = std::env::var_os(UPDATE_VARIABLE).is_some();
-        if let Err(message) = self.check_pin(&directory, is_update) {
+        if let Err(message) = self.check_pin(&get_pin_directory(), is_update) {
             panic!("{message}");
         }
+    }
+
+    /// For a format that only grows. Also fails unless it has each line of its released pins from
+    /// `min_version` on, but for their handshake, and unless `Error` has no other variants.
+    #[track_caller]
+    pub fn assert_pinned_since(self, min_version: u16) {
+        if let Err(message) = self.check_growth(&get_pin_directory(), min_version) {
+            panic!("{message}");
+        }
+        self.assert_pinned();
+    }
+
+    fn check_growth(&self, directory: &Path, min_version: u16) -> Result<(), String> {
+        for version in min_version.. {
+            let path = directory.join(format!("released/{}-v{version}.txt", self.name));
+            let Ok(text) = fs::read_to_string(&path) else { break };
+            let pinned: BTreeSet<_> = text.lines().map(str::to_owned).collect();
+            let removed =
+                pinned.difference(&self.lines).filter(|line| !line.starts_with("sample hello"));
+            let added = self.lines.difference(&pinned).filter(|line| line.starts_with("Error "));
+            let changes = Vec::from_iter(removed.chain(added));
+            if !changes.is_empty() {
+                return Err(format!(
+                    "installed programs use {}, so append a variant or a field, or use Error::Other, \
+                     instead of changing {changes:#?}",
+                    path.display()
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless the added types, which are frozen copies, have every layout of the released
     /// pin. They may have more variants, and samples are not compared.
     #[track_caller]
     pub fn assert_reads_released(self) {
-        let path =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join("pins/released").join(&self.file_name);
+        let path = get_pin_directory().join("released").join(&self.file_name);
         let text = fs::read_to_string(&path).expect("the version is released");
         // A variant with one struct is encoded like a variant with that struct's fields.
         let inline_struct = |line: &String| {
@@ -155,6 +189,27 @@ mod tests {
             struct Outer { id: u8, requests: Vec<Option<Result<Inner, String>>> }
             Format::new("test", $version).add_type::<Outer>("message")
         }};
+    }
+
+    #[test]
+    fn a_new_version_of_a_growing_format_keeps_the_released_messages_and_errors() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let add_error = |mut format: Format, variant: &str| {
+            format.lines.insert(format!("Error {variant}: ()"));
+            format
+        };
+        define_format!(1, Get(u8), Put(u16)).check_pin(path, true).unwrap();
+        fs::rename(path.join("unreleased"), path.join("released")).unwrap();
+        define_format!(2, Get(u8), Put(u16), Ping).check_growth(path, 1).unwrap();
+        for changed in [
+            define_format!(2, Get(u8), Put(u16, u8)),
+            define_format!(2, Get(u8), Ping, Put(u16)),
+            add_error(define_format!(2, Get(u8), Put(u16)), "00 New"),
+        ] {
+            assert!(changed.check_growth(path, 1).unwrap_err().contains("test-v1.txt"));
+            changed.check_growth(path, 2).unwrap();
+        }
     }
 
     #[test]

@@ -54,6 +54,7 @@ impl Class {
             | Kind::Administer
             | Kind::Cordon
             | Kind::SetQuota
+            | Kind::FinalizeUpgrade
             | Kind::PublishModel
             | Kind::ReportUnreachable
             | Kind::RetireNames => Self::Control,

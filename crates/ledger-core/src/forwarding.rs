@@ -381,5 +381,5 @@ fn recognizes_only_submissions_as_relayed() {
 fn forwarding_format_is_pinned() {
     leasehold_formats::Format::new("peer-forwarding", leasehold_protocol::wire::PEER_VERSION)
         .add_type::<(LeaseId, Message)>("forwarded")
-        .assert_pinned();
+        .assert_pinned_since(leasehold_protocol::VersionRange::SUPPORTED.min.into());
 }

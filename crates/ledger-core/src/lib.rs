@@ -20,6 +20,7 @@ mod session;
 mod unpublished;
 mod uploads;
 mod validation;
+mod versions;
 mod view;
 
 pub use builder::CpuClock;
@@ -31,4 +32,5 @@ pub use message::{Command, ConnectionId, Output, Requester};
 pub use sequencer::Sequencer;
 pub use session::{ReadBatchId, Session, Tokens, Transfers};
 pub use validation::Validation;
+pub use versions::PeerVersions;
 pub use view::{BlockRecord, ChargedTransaction, TransactionRecord, View};

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use leasehold_ledger_state::{BlockPrefix, State};
+use leasehold_protocol::StateHash;
 use leasehold_protocol::wire::{decode_value, encode_value};
-use leasehold_protocol::{BlockVersion, StateHash};
 use serde::{Deserialize, Serialize};
 
 /// The transactions from `first_index` on of the block that the leader is building.
@@ -31,7 +31,7 @@ pub(crate) fn extend_prefix(prefix: &mut Option<BlockPrefix>, parent: &State, da
         return;
     }
     if first_index == 0 {
-        *prefix = Some(parent.begin_prefix(BlockVersion::CURRENT));
+        *prefix = parent.find_next_block_version().map(|version| parent.begin_prefix(version));
     }
     if let Some(continued) =
         prefix.as_mut().filter(|it| it.count_transactions() == first_index as usize)
@@ -45,5 +45,5 @@ pub(crate) fn extend_prefix(prefix: &mut Option<BlockPrefix>, parent: &State, da
 fn preview_format_is_pinned() {
     leasehold_formats::Format::new("peer-preview", leasehold_protocol::wire::PEER_VERSION)
         .add_type::<Preview>("preview")
-        .assert_pinned();
+        .assert_pinned_since(leasehold_protocol::VersionRange::SUPPORTED.min.into());
 }

@@ -8,13 +8,15 @@ use std::time::Duration;
 use leasehold_consensus::{AgreedDigest, Entry, Event, LogIndex, LogPosition, Term};
 use leasehold_ledger_state::{BlockPrefix, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
-use leasehold_protocol::{Agreement, Block, Error, Height, NodeIndex, StateHash, Time};
+use leasehold_protocol::{
+    Agreement, Block, Error, Height, NodeIndex, StateHash, Time, VersionRange,
+};
 
 use crate::forwarding::{Forwarder, Received};
 use crate::leader::{Leader, Step, confirm_upload, refuse_request};
 use crate::preview::extend_prefix;
 use crate::unpublished::{Divergence, Unpublished};
-use crate::{BlockRecord, Command, CpuClock, Output, PerClass, View};
+use crate::{BlockRecord, Command, CpuClock, Output, PeerVersions, PerClass, View};
 
 /// Small blocks can be slow to execute, so the log's size alone does not bound a restart's replay.
 const MAX_REPLAY_DURATION: Duration = Duration::from_secs(120);
@@ -102,6 +104,18 @@ impl Sequencer {
         Some(self.unpublished.as_ref()?.get_last_state(&self.view).get_hash())
     }
 
+    /// For tests: this node behaves as a release that supports only `versions`.
+    pub fn restrict_versions(&mut self, versions: VersionRange) {
+        Arc::make_mut(&mut self.view).versions = versions;
+    }
+
+    /// The next published view has them.
+    pub fn set_peer_versions(&mut self, peer_versions: PeerVersions) {
+        if *self.view.peer_versions != peer_versions {
+            Arc::make_mut(&mut self.view).peer_versions = Arc::new(peer_versions);
+        }
+    }
+
     /// For tests: the next block that this node builds or executes finds `value` at `key`.
     pub fn inject_divergence(&mut self, key: &str, value: &[u8]) {
         self.corruption = Some((key.to_owned(), value.to_vec()));
@@ -129,7 +143,7 @@ impl Sequencer {
         self.outputs.pop_front().map(|output| self.forwarder.route_output(output))
     }
 
-    /// An error means that an entry is not a block that this program reads, and that it must stop.
+    /// An error means that this program lacks the version of a block or of the cluster, and must stop.
     pub fn handle_event(&mut self, now: Time, event: Event) -> Result<(), Error> {
         match (event, &mut self.unpublished) {
             (Event::Following { leader }, _) => self.follow_leader(leader),
@@ -180,6 +194,7 @@ impl Sequencer {
             }
         }
         self.publish_entries(now);
+        self.view.versions.check_not_outdated(self.view.state.get_active_version())?;
         self.publish_agreement();
         self.start_leading(now);
         self.start_snapshot();
@@ -219,6 +234,11 @@ impl Sequencer {
 
     fn execute_command(&mut self, now: Time, command: Command) {
         match (&mut self.leader, command) {
+            (Some(_), Command::Submit { requester, transaction, .. })
+                if let Err(error) = self.view.check_finalization(&transaction.transaction.body) =>
+            {
+                self.outputs.push_back(refuse_request(requester, error));
+            }
             (Some(leader), command) => {
                 leader.handle_command(now, &self.view.state, command, &mut self.outputs);
             }

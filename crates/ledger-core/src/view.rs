@@ -9,11 +9,11 @@ use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{
     Agreement, BUNDLE_KIND_NAME, Block, Error, Footprint, Height, NodeIndex, NodeRole, NodeStatus,
-    PartCharge, TransactionId, TransactionKind, encode_bundle,
+    PartCharge, TransactionId, TransactionKind, VersionRange, encode_bundle,
 };
 
 use crate::listed_states::ListedStates;
-use crate::{Class, Liveness};
+use crate::{Class, Liveness, PeerVersions};
 
 /// A block and its effects.
 pub struct BlockRecord {
@@ -104,6 +104,8 @@ pub struct View {
     pub agreement: Agreement,
     pub divergence_count: u32,
     pub leader: Option<NodeIndex>,
+    pub(crate) versions: VersionRange,
+    pub(crate) peer_versions: Arc<PeerVersions>,
     /// The term in which this node builds blocks.
     pub leading_term: Option<Term>,
     /// The last committed log entry that `state` includes.
@@ -126,6 +128,8 @@ impl View {
             agreement: Agreement::Unconfirmed,
             divergence_count: 0,
             leader: None,
+            versions: VersionRange::SUPPORTED,
+            peer_versions: Arc::default(),
             leading_term: None,
             position,
             state,

@@ -142,7 +142,7 @@ impl State {
             Body::Administer { principal, .. } => check_name("principal name", principal),
             Body::RetireNames { prefix } => check_name("name prefix", prefix),
             Body::Cordon { executor, .. } => check_name("executor name", executor),
-            Body::SetQuota(_) | Body::PublishModel { .. } => Ok(()),
+            Body::SetQuota(_) | Body::PublishModel { .. } | Body::FinalizeUpgrade(_) => Ok(()),
             Body::DeployProgram(module) => {
                 check_limit("the module's size in bytes", module.len(), MAX_MODULE_BYTES)
             }
@@ -206,9 +206,10 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::RevokeRange { .. }
         | Body::WithdrawRevokes(_)
         | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),
-        Body::Administer { .. } | Body::Cordon { .. } | Body::SetQuota(_) => {
-            (permissions.contains(&Permission::Administer), "administer")
-        }
+        Body::Administer { .. }
+        | Body::Cordon { .. }
+        | Body::SetQuota(_)
+        | Body::FinalizeUpgrade(_) => (permissions.contains(&Permission::Administer), "administer"),
         Body::Write { .. }
         | Body::Delegate(_)
         | Body::DelegateBatch(_)

@@ -33,6 +33,7 @@ mod state;
 mod store;
 mod tables;
 mod token_rights;
+mod upgrade;
 mod usage;
 mod watches;
 

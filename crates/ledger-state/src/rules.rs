@@ -38,6 +38,7 @@ define_rules! {
     tracks_allowances: Six,
 
     // Leases and placement
+    checks_executor_versions: Six,
     claims_executor_names: Three,
     expires_silent_leases: Five,
     expires_leases_by_clock: Six,

@@ -4,6 +4,7 @@
 //! block as an immutable view. Tokio tasks serve the clients from the latest view, and check the
 //! signatures of what they pass to the sequencer.
 
+mod active_version;
 mod connection;
 mod disposal;
 mod first_state;

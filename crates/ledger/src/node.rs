@@ -20,6 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
+use crate::active_version::{check_active_version, record_active_version};
 use crate::connection::{AnonymousLimits, accept_clients};
 use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
@@ -57,6 +58,7 @@ pub fn run_ledger(
         .fit_open_file_limit_with_reserve(DESCRIPTORS_PER_CONNECTION, PEER_DESCRIPTORS);
     let genesis = config.load_genesis()?;
     let has_chain_started = check_marker(&config, genesis.chain_id)?;
+    check_active_version(&config.data_dir)?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let had_snapshot = snapshot.is_some();
     let (position, state, first_state_hash) =
@@ -84,6 +86,7 @@ pub fn run_ledger(
     let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
     let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
     let mut replication_config = configure_replication(&config, &genesis);
+    replication_config.active_version = sequencer.get_view().state.get_active_version();
     replication_config.first_state_hash = first_state_hash;
     replication_config.consensus.has_chain_started = has_chain_started;
     replication_config.consensus.recorded_digests = recorded_digests;
@@ -134,6 +137,7 @@ pub fn run_ledger(
     }
     client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
+    client_runtime.spawn(record_active_version(node.clone()));
     client_runtime.spawn(record_principals(node.clone()));
     let _http_runtime = start_http_server(node.clone())?;
 

@@ -12,6 +12,7 @@ use crate::node::load_checked_state;
 /// Executes the node's whole log, because its last entries may have committed without its knowledge.
 pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State)> {
     let genesis = config.load_genesis()?;
+    crate::active_version::check_active_version(&config.data_dir)?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     // A quarantine takes the log too, which another node's snapshot can still make usable.
     let (mut position, mut state, _) =

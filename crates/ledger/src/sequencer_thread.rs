@@ -274,6 +274,9 @@ impl SequencerThread {
     fn publish_view(&mut self, view: Arc<View>) -> Arc<View> {
         let height = view.get_height();
         let has_undecoded_models = view.state.has_undecoded_models();
+        let replication = &self.node.0.replication;
+        replication.raise_active_version(view.state.get_active_version());
+        self.sequencer.set_peer_versions(replication.list_peer_versions());
         let previous = self.node.0.view.send_replace(view);
         if has_undecoded_models {
             self.node.0.validator.request_model_decoding();

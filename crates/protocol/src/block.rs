@@ -23,6 +23,11 @@ pub enum BlockVersion {
 impl BlockVersion {
     pub const CURRENT: Self = Self::Six;
 
+    pub fn from_number(number: u8) -> Option<Self> {
+        let versions = [Self::Two, Self::Three, Self::Four, Self::Five, Self::Six];
+        versions.into_iter().find(|&version| version as u8 == number)
+    }
+
     pub fn get_max_transaction_version(self) -> u8 {
         self as u8 - 1
     }
@@ -58,17 +63,13 @@ impl Block {
 
     /// The transactions share the memory of `encoding`.
     pub fn decode(encoding: &Bytes) -> Result<Self, Error> {
-        let (version, fields) = match &encoding[..] {
-            [2, fields @ ..] => (BlockVersion::Two, fields),
-            [3, fields @ ..] => (BlockVersion::Three, fields),
-            [4, fields @ ..] => (BlockVersion::Four, fields),
-            [5, fields @ ..] => (BlockVersion::Five, fields),
-            [6, fields @ ..] => (BlockVersion::Six, fields),
-            _ => {
-                let message = "the block's format version is not 2 to 6";
-                return Err(Error::Malformed(message.to_owned()));
-            }
-        };
+        let (&number, fields) = encoding.split_first().ok_or(DecodeError)?;
+        let version = BlockVersion::from_number(number).ok_or_else(|| {
+            Error::Malformed(format!(
+                "the block has format version {number}, and this program reads 2 to {}",
+                BlockVersion::CURRENT as u8
+            ))
+        })?;
         let mut reader = Reader(fields);
         let mut block = Self {
             version,

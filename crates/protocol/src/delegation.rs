@@ -198,12 +198,14 @@ pub struct LeaseInfo {
     pub region: Option<String>,
     /// That of the last commit.
     pub utilization_percent: u8,
+    pub versions: crate::VersionRange,
 }
 
 crate::define_layout!(LeaseInfo {
     released: [id, executor, address, capacity, delegation_count, capacity_bytes, byte_count,
         renewal_height, expiry_height, is_draining, is_cordoned] region [utilization_percent],
     added: [
+        versions,
     ],
 });
 

@@ -77,6 +77,9 @@ pub enum Error {
          since; nothing was charged again, so set a new request_id to join and pay again"
     )]
     AlreadyAdded { delegation: DelegationNumber, key: String },
+    /// The form of each error that is introduced after wire version 5, so that every SDK reports it.
+    #[error("{code}: {message}")]
+    Other { code: String, message: String },
 }
 
 /// A kind of position from which a client continues to read.
@@ -158,6 +161,7 @@ impl Error {
             Self::ProgramTrapped(_) => "program_trapped",
             Self::JoinRefunded { .. } => "join_refunded",
             Self::AlreadyAdded { .. } => "already_added",
+            Self::Other { .. } => "other",
         }
     }
 

@@ -263,3 +263,11 @@ impl FromStr for Version {
         })
     }
 }
+
+/// The voters have the first indexes, and the replicas the rest.
+pub fn format_ledger_name(index: usize) -> String {
+    match index.checked_sub(crate::limits::VOTER_COUNT) {
+        None => format!("ledger-{}", index + 1),
+        Some(replica_index) => format!("replica-{}", replica_index + 1),
+    }
+}

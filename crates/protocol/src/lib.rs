@@ -1,7 +1,7 @@
 //! The contract between ledger nodes, executors and clients: types, limits and encodings.
 //!
 //! Serialized types use postcard, so the order of fields and variants is part of the format.
-//! A change needs a new [`wire::WIRE_VERSION`] or [`TRANSACTION_VERSION`].
+//! `docs/architecture.md` says how a released one may grow.
 
 pub mod added_fields;
 mod block;
@@ -38,6 +38,7 @@ mod token;
 mod transaction;
 mod unreachable;
 pub mod varint;
+mod version;
 pub mod wire;
 mod write_credit;
 
@@ -71,4 +72,5 @@ pub use time::*;
 pub use token::*;
 pub use transaction::*;
 pub use unreachable::*;
+pub use version::*;
 pub use write_credit::*;

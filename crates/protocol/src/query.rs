@@ -126,6 +126,8 @@ pub enum Answer {
     Echo(bytes::Bytes),
     /// Up to `MODEL_PART_BYTES`. It is empty if the node cannot supply the part yet.
     ModelPart(bytes::Bytes),
+    #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
+    Versions(crate::VersionReport),
 }
 
 /// Records at one height. Both fields have one element per key.

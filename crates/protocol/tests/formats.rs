@@ -74,7 +74,23 @@ fn wire_format_is_pinned() {
         .add_type::<Probe>("probe")
         .add_type::<Echo>("echo")
         .add_sample("echo datagram", encode_echo())
-        .assert_pinned();
+        .assert_pinned_since(MIN_WIRE_VERSION);
+}
+
+#[test]
+fn a_connection_has_the_greatest_version_of_both_ranges() {
+    let hello = Hello { chain_id: CHAIN_ID, nonce: [3; 16] };
+    let negotiate =
+        |versions| Hello::negotiate_version(&hello.encode_with_versions(versions), 6..=8);
+    for (versions, expected) in [(6..=6, 6), (5..=7, 7), (8..=9, 8), (5..=9, 8)] {
+        assert_eq!(negotiate(versions), Ok((hello, expected)));
+    }
+    for (versions, expected) in [(5..=5, "version 5,"), (9..=10, "9 to 10")] {
+        let message = negotiate(versions).unwrap_err().to_string();
+        assert!(message.contains(expected) && message.contains("6 to 8"), "{message}");
+    }
+    let payload = [hello.encode_with_versions(5..=7), b"later fields".to_vec()].concat();
+    assert_eq!(Hello::negotiate_version(&payload, 5..=5), Ok((hello, 5)));
 }
 
 #[test]

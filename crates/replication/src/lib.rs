@@ -14,6 +14,7 @@ mod snapshot;
 mod snapshot_transfer;
 mod storage;
 mod transport;
+mod versions;
 
 pub use files::is_unreadable_data;
 pub use replication::{

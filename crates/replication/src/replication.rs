@@ -1,7 +1,9 @@
 //! Starts the threads, and is the application's handle to them.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -13,7 +15,7 @@ use leasehold_consensus::{
 use leasehold_net::{Connector, Listener, NodeIdentity, PEER_LIMITS, TlsFiles};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{ChainId, NodeIndex, StateHash, Time};
+use leasehold_protocol::{ChainId, ClusterVersion, NodeIndex, StateHash, Time, VersionRange};
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 
@@ -21,6 +23,7 @@ use crate::files::lock;
 use crate::raft_thread::{Input, InputSender, RaftThread, run_delivery, run_loader, run_writer};
 use crate::snapshot::SnapshotStore;
 use crate::transport::Transport;
+use crate::versions::Versions;
 use crate::{Error, SnapshotReader, Storage, WrittenSnapshot};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +34,8 @@ pub struct ReplicationConfig {
     pub chain_id: ChainId,
     /// The hash of the state before the first entry. A peer that names another one is refused.
     pub first_state_hash: Option<StateHash>,
+    /// That of the loaded state. See [`Replication::raise_active_version`].
+    pub active_version: ClusterVersion,
     pub listen_address: SocketAddr,
     /// `HOST:PORT` of each voter's peer listener, by index. Each connect resolves the host.
     pub voter_addresses: Vec<String>,
@@ -47,7 +52,15 @@ impl ReplicationConfig {
         tls: Option<TlsFiles>,
     ) -> Self {
         let consensus = Config::new(node, rand::random());
-        Self { consensus, chain_id, first_state_hash: None, listen_address, voter_addresses, tls }
+        Self {
+            consensus,
+            chain_id,
+            first_state_hash: None,
+            active_version: 0,
+            listen_address,
+            voter_addresses,
+            tls,
+        }
     }
 }
 
@@ -100,6 +113,7 @@ pub struct Replication {
     inputs: InputSender,
     status: Arc<Mutex<Status>>,
     snapshots: SnapshotStore,
+    versions: Arc<Versions>,
     threads: Arc<Mutex<Vec<JoinHandle<()>>>>,
 }
 
@@ -123,6 +137,7 @@ impl Replication {
             inputs,
             status: Arc::default(),
             snapshots: storage.snapshots.clone(),
+            versions: transport.versions.clone(),
             threads: Arc::default(),
         };
         let raft_thread = RaftThread {
@@ -218,6 +233,16 @@ impl Replication {
         lock(&self.status).clone()
     }
 
+    /// From now on, a peer that lacks `version` cannot connect.
+    pub fn raise_active_version(&self, version: ClusterVersion) {
+        self.versions.active_version.fetch_max(version, Ordering::Relaxed);
+    }
+
+    /// Returns the ranges of the nodes that are connected to this voter.
+    pub fn list_peer_versions(&self) -> BTreeMap<NodeIndex, VersionRange> {
+        self.versions.list_peers()
+    }
+
     /// See `Consensus::transfer_leadership`. `get_status` shows the outcome.
     pub fn transfer_leadership(&self, target: Option<NodeIndex>) {
         self.inputs.send(Input::TransferLeadership(target));
@@ -295,6 +320,10 @@ fn start_transport(
         chain_id: config.chain_id,
         first_state_hash: config.first_state_hash,
         mismatched_voters: Mutex::default(),
+        versions: Arc::new(Versions {
+            active_version: config.active_version.into(),
+            peers: Mutex::default(),
+        }),
         voter_addresses: config.voter_addresses.iter().take(VOTER_COUNT).cloned().collect(),
         connector: Connector::new(client_tls),
         inputs: inputs.clone(),

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use leasehold_consensus::{Message, Routes, SnapshotKind};
 use leasehold_net::{Connector, FrameReader, Listener, NodeIdentity, Stream, write_frame};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::decode_messages;
-use leasehold_protocol::{ChainId, NodeIndex, StateHash};
+use leasehold_protocol::{ChainId, NodeIndex, StateHash, VersionRange};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
@@ -22,11 +23,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::StateSource;
 use crate::files::lock;
-use crate::handshake::{GenesisMismatch, Hello};
+use crate::handshake::{Hello, Mismatch};
 use crate::raft_thread::{Input, InputSender};
 use crate::send_queue::{Queue, create_queue};
 use crate::snapshot::SnapshotStore;
 use crate::snapshot_transfer::PartialFetch;
+use crate::versions::Versions;
 
 const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -85,8 +87,9 @@ pub(crate) struct Transport {
     pub(crate) node: NodeIndex,
     pub(crate) chain_id: ChainId,
     pub(crate) first_state_hash: Option<StateHash>,
-    /// The voters to which the last attempt to connect failed with `GenesisMismatch`.
+    /// The voters to which the last attempt to connect failed with `Mismatch`.
     pub(crate) mismatched_voters: Mutex<BTreeSet<NodeIndex>>,
+    pub(crate) versions: Arc<Versions>,
     pub(crate) voter_addresses: Vec<String>,
     pub(crate) connector: Connector,
     pub(crate) inputs: InputSender,
@@ -131,7 +134,7 @@ impl Transport {
         loop {
             let result = self.connect(voter, lane).await;
             if lane == Lane::Control {
-                self.record_genesis_mismatch(voter, result.as_ref().err());
+                self.record_mismatch(voter, result.as_ref().err());
             }
             let error = match result {
                 Ok(connection) => {
@@ -148,19 +151,16 @@ impl Transport {
         }
     }
 
-    /// Stops this node once a majority of the voters has another genesis.
-    fn record_genesis_mismatch(&self, voter: NodeIndex, error: Option<&io::Error>) {
-        let mismatch = error.and_then(|error| error.get_ref()?.downcast_ref::<GenesisMismatch>());
+    /// Stops this node once a majority of the voters has another genesis or version.
+    fn record_mismatch(&self, voter: NodeIndex, error: Option<&io::Error>) {
+        let mismatch = error.and_then(|error| error.get_ref()?.downcast_ref::<Mismatch>());
         let mut voters = lock(&self.mismatched_voters);
         let Some(mismatch) = mismatch else {
             voters.remove(&voter);
             return;
         };
         if voters.insert(voter) && voters.len() > VOTER_COUNT / 2 {
-            self.inputs.send(Input::Failure(io::Error::other(format!(
-                "the voters with indexes {voters:?} have another genesis ({mismatch}): copy the \
-                 genesis file of a voter that runs, and empty data_dir if it holds blocks"
-            ))));
+            self.inputs.send(Input::Failure(io::Error::other(mismatch.describe_failure(&voters))));
         }
     }
 
@@ -211,6 +211,9 @@ impl Transport {
         // Otherwise replicas could fill the listener, or their host's share, and lock voters out.
         drop(permit);
         connection.complete_handshake(lane);
+        // Every other node opens a control connection to a voter.
+        let _announcement =
+            (lane == Lane::Control).then(|| self.versions.announce_peer(node, peer.versions));
         if let Lane::Snapshot(kind) = lane {
             let runtime = self.bulk_runtime.clone();
             return runtime.spawn_blocking(move || self.send_snapshot(connection, kind)).await?;
@@ -225,7 +228,9 @@ impl Transport {
 
     fn create_hello(&self, lane: Lane) -> Hello {
         let Self { chain_id, node, first_state_hash, .. } = *self;
-        Hello { chain_id, node, lane, first_state_hash }
+        let active_version = self.versions.active_version.load(Ordering::Relaxed);
+        let versions = VersionRange::SUPPORTED;
+        Hello { chain_id, node, lane, first_state_hash, versions, active_version }
     }
 
     /// Returns why the connection ended. Unless `is_outgoing`, it sends only keepalives.

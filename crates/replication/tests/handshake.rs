@@ -8,7 +8,7 @@ use std::time::Duration;
 use leasehold_consensus::Event;
 use leasehold_net::PEER_LIMITS;
 use leasehold_protocol::wire::PEER_VERSION;
-use leasehold_protocol::{ChainId, StateHash};
+use leasehold_protocol::{ChainId, StateHash, VersionRange};
 use leasehold_replication::{Application, Replication, ReplicationConfig, SnapshotReader, Storage};
 
 const CHAIN_ID: ChainId = ChainId([7; 8]);
@@ -67,7 +67,8 @@ fn accepts_a_voter_after_more_replica_connections_than_the_listener_admits() {
     let (replication, address, _listeners) = start_voter(directory.path());
     let connect = |node: u8| {
         let mut socket = TcpStream::connect(address).unwrap();
-        let fields = [node, CONTROL_LANE, NO_STATE_HASH];
+        let VersionRange { min, max } = VersionRange::SUPPORTED;
+        let fields = [node, CONTROL_LANE, NO_STATE_HASH, min, max, min];
         write_frame(
             &mut socket,
             &[b"LSHP", &PEER_VERSION.to_le_bytes()[..], &CHAIN_ID.0, &fields].concat(),

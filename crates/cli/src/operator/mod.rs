@@ -5,6 +5,7 @@ mod keys;
 mod nodes;
 mod pending_backup;
 mod principals;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -29,6 +30,9 @@ pub enum OperatorCommand {
     Uncordon(CordonArguments),
     /// Make another voter the leader.
     TransferLeadership(nodes::TransferArguments),
+    /// Show the versions of the nodes, and complete a rolling upgrade.
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Save the state of a running ledger in a file, and verify it.
     Backup(backup::BackupArguments),
     /// Make a deployment start a new chain from a backup.
@@ -71,6 +75,7 @@ pub async fn run_operator_command(command: OperatorCommand) -> Result<()> {
         OperatorCommand::TransferLeadership(arguments) => {
             nodes::transfer_leadership(arguments).await
         }
+        OperatorCommand::Upgrade(command) => upgrade::run_upgrade_command(command).await,
         OperatorCommand::Backup(arguments) => backup::save_backup(arguments).await,
         OperatorCommand::Restore(arguments) => backup::restore_backup(arguments),
     }

@@ -9,7 +9,7 @@ use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
 use leasehold_config::{ExecutorConfig, Profile, save_toml};
 use leasehold_os::create_node_command;
 use leasehold_protocol::ChainId;
-use leasehold_protocol::wire::{Hello, WIRE_VERSION, append_frame};
+use leasehold_protocol::wire::{Hello, MIN_WIRE_VERSION, append_frame};
 use tempfile::TempDir;
 
 use crate::{BINARY, TIMEOUT, assert_failure, wait_until};
@@ -42,7 +42,7 @@ fn refuses_another_wire_version_in_both_directions() -> Result<()> {
     let cluster =
         Cluster::start(ClusterOptions { executor_count: 1, ..ClusterOptions::new(BINARY, path) })?;
     let profile = Profile::load(&path.join("admin.toml"))?;
-    let expected = format!("protocol version 1, and this program has {WIRE_VERSION}");
+    let expected = format!("protocol version 1, and this program has {MIN_WIRE_VERSION}");
     for node in [NodeId::Ledger(0), NodeId::Executor(0)] {
         let mut socket = TcpStream::connect(&cluster.get_node(node).address)?;
         socket.set_read_timeout(Some(TIMEOUT))?;

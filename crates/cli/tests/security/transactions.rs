@@ -76,6 +76,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         predecessor: None,
         region: None,
         utilization_percent: 0,
+        versions: Default::default(),
     });
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?

@@ -207,6 +207,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         predecessor: None,
         region: None,
         utilization_percent: 0,
+        versions: Default::default(),
     });
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect

@@ -358,6 +358,7 @@ impl Fixture {
             is_cordoned: false,
             region: None,
             utilization_percent: 0,
+            versions: Default::default(),
         };
         match query {
             Query::Delegations { numbers, .. } => Answer::Delegations(

@@ -68,6 +68,7 @@ impl ToValue for protocol::Error {
             Self::NameUsed { name, reason } => map! { name, reason },
             Self::JoinRefunded { delegation, .. } => map! { delegation },
             Self::AlreadyAdded { delegation, key } => map! { delegation, key },
+            Self::Other { code, .. } => map! { code },
             _ => Value::Null,
         };
         create_variant(self.get_code(), &value)

@@ -196,6 +196,14 @@ impl Client {
         self.submit_for_one(Body::Cordon { executor: executor.to_owned(), is_cordoned }).await
     }
 
+    /// Makes `version` the cluster's active version, after which its previous release cannot run.
+    pub async fn finalize_upgrade(
+        &self,
+        version: leasehold_protocol::ClusterVersion,
+    ) -> Result<()> {
+        self.submit_for_one(Body::FinalizeUpgrade(version)).await
+    }
+
     /// Submits a transaction with one subject, whose failure is that of the transaction.
     pub(crate) async fn submit_for_one(&self, body: Body) -> Result<()> {
         match self.submit(body).await?.effect {

@@ -419,6 +419,11 @@ impl Engine {
             && !self.feed.has_pending_blocks()
     }
 
+    /// The process must exit with this error. It has no lease then.
+    pub fn get_version_error(&self) -> Option<&leasehold_protocol::Error> {
+        self.lease.registration.version_error.as_ref()
+    }
+
     pub fn get_lease_id(&self) -> Option<LeaseId> {
         self.lease.get_id()
     }

@@ -155,6 +155,9 @@ impl EventLoop {
             if self.signal_counts.iter().any(|&count| count > 1) {
                 return Err(io::Error::other("a second signal ended the drain early"));
             }
+            if let Some(error) = self.context.engine.get_version_error() {
+                return Err(io::Error::other(error.clone()));
+            }
             self.run_round(&mut events, Time::MAX)?;
             trainer.exchange_work(&mut self.context.engine);
             compiler.exchange_work(&mut self.context.engine);

@@ -460,7 +460,9 @@ impl Fixture {
                 self.transfers.cancel_commit(id);
                 return self.feed = self.feed.filter(|feed| feed.1 != id);
             }
-            LedgerRequest::Watch { .. } | LedgerRequest::Operate { .. } => {
+            LedgerRequest::Watch { .. }
+            | LedgerRequest::Operate { .. }
+            | LedgerRequest::Versions { .. } => {
                 panic!("an executor does not send this request")
             }
         };

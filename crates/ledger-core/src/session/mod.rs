@@ -104,6 +104,11 @@ impl Session {
                 self.responses.push_back(LedgerResponse::Status { id, status: view.get_status() });
                 return;
             }
+            LedgerRequest::Versions { id } => {
+                let answer = Answer::Versions(view.create_version_report());
+                let response = LedgerResponse::Answer { id, height: view.get_height(), answer };
+                (id, view.check_recovered().map(|()| self.responses.push_back(response)))
+            }
             LedgerRequest::Cancel { id } => return self.streams.cancel(id, &mut self.commands),
             LedgerRequest::Demand(demand) => {
                 let (connection, lease) = (self.connection, self.streams.get_lease());

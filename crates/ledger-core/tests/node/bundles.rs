@@ -17,6 +17,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             predecessor: None,
             region: None,
             utilization_percent: 0,
+            versions: Default::default(),
         });
         node.submit_body(EXECUTOR, body);
     }

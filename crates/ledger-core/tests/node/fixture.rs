@@ -208,6 +208,7 @@ impl Node {
                 predecessor: None,
                 region: None,
                 utilization_percent: 0,
+                versions: Default::default(),
             }),
         );
         self.run_block();

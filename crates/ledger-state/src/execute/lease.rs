@@ -76,6 +76,7 @@ impl PendingBlock {
             *registration;
         let Registration { executor, address, .. } = registration;
         let region = registration.region.as_deref();
+        self.state.check_executor_versions(registration.versions)?;
         let parameters = self.state.header.parameters;
         // Any other lease is ignored, because a refusal would leave the executor without one.
         let predecessor = predecessor.filter(|&id| {
@@ -112,6 +113,7 @@ impl PendingBlock {
             is_cordoned: self.state.maps.executors.is_cordoned(executor),
             region: region.map(str::to_owned),
             utilization_percent,
+            versions: registration.versions,
         };
         let lease = Lease {
             info,

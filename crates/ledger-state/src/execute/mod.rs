@@ -90,8 +90,9 @@ pub struct PendingBlock {
 }
 
 impl State {
+    /// Panics if this program does not support the active version.
     pub fn begin_block(&self) -> PendingBlock {
-        self.begin_versioned_block(BlockVersion::CURRENT)
+        self.begin_versioned_block(self.find_next_block_version().expect("an outdated node stops"))
     }
 
     fn begin_versioned_block(&self, version: BlockVersion) -> PendingBlock {
@@ -254,6 +255,7 @@ impl PendingBlock {
         if let Some(receipt) = self.state.find_receipt(&signed.id) {
             return Ok(receipt);
         }
+        self.state.check_transaction_version(signed)?;
         self.state.check_envelope(signed, self.get_height())?;
         let write_count = self.bundler.compute_charge(self.create_part(signed)).write_count;
         if write_count > self.remaining_writes {
@@ -373,6 +375,7 @@ impl PendingBlock {
             }
             Body::DeployProgram(module) => self.apply_deploy_program(signer, module),
             Body::RemoveProgram(hash) => self.apply_remove_program(signer, *hash),
+            Body::FinalizeUpgrade(version) => self.state.finalize_upgrade(*version),
             Body::SetQuota(change) => self.apply_quota_change(change),
             Body::Expire(_) => unreachable!("an expiry has no signer"),
         }?;

@@ -131,6 +131,7 @@ impl<'a> Exposure<'a> {
             | Body::Administer { .. }
             | Body::Cordon { .. }
             | Body::SetQuota(_)
+            | Body::FinalizeUpgrade(_)
             | Body::RetireNames { .. }
             | Body::Reconfigure { .. }
             | Body::DeployProgram(_)

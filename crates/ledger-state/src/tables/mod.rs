@@ -40,6 +40,7 @@ define_map_set! {
         pub groups: groups::Groups,
         pub models: models::Models,
         pub programs: programs::Programs,
+        pub upgrades: crate::upgrade::Upgrades,
         pub restores: generation::Restores,
     }
 }

@@ -96,6 +96,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         predecessor: None,
         region: None,
         utilization_percent: 0,
+        versions: Default::default(),
     })
 }
 

@@ -41,5 +41,6 @@ mod snapshots;
 mod stale_commits;
 mod temporary;
 mod unreachable;
+mod upgrades;
 mod watches;
 mod withholding;

@@ -139,7 +139,19 @@ impl Gauges {
             let groups = state?.iterate_groups().filter(|it| it.standby.is_some() == is_protected);
             Some(groups.map(|group| f64::from(group.member_count)).fold(0.0, f64::add))
         };
+        let versions = state.map(|_| node.get_view().create_version_report());
+        let versions = versions.as_ref();
         let values = vec![
+            (
+                "active_version",
+                "The cluster's active version",
+                versions.map(|report| report.active_version.into()),
+            ),
+            (
+                "max_node_version",
+                "The greatest version that a connected node or a live lease supports",
+                versions.map(|report| report.get_max_version().into()),
+            ),
             ("height", "Height of the last committed block", Some(status.height.0 as f64)),
             ("term", "Consensus term", Some(status.term as f64)),
             ("has_leader", "1 if the node knows a leader", Some(status.leader.is_some().into())),

@@ -113,6 +113,8 @@ pub enum Body {
         kept: Vec<DelegationNumber>,
     },
     WithdrawRevokes(crate::RevokeWithdrawal),
+    /// Makes this the active version from the next block on. It must follow the active one.
+    FinalizeUpgrade(crate::ClusterVersion),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -176,12 +178,14 @@ pub struct Registration {
     pub region: Option<String>,
     /// As in `Commit`.
     pub utilization_percent: u8,
+    pub versions: crate::VersionRange,
 }
 
 crate::define_layout!(Registration {
     released: [executor, address, capacity, capacity_bytes, predecessor] region
         [utilization_percent],
     added: [
+        versions,
     ],
 });
 
@@ -282,6 +286,7 @@ impl Body {
             Self::Administer { .. } => TransactionKind::Administer,
             Self::Cordon { .. } => TransactionKind::Cordon,
             Self::PublishModel { .. } => TransactionKind::PublishModel,
+            Self::FinalizeUpgrade(_) => TransactionKind::FinalizeUpgrade,
             Self::SetQuota(_) => TransactionKind::SetQuota,
         }
     }
@@ -320,6 +325,7 @@ impl Body {
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }
             | Self::SetQuota(_)
+            | Self::FinalizeUpgrade(_)
             | Self::PublishModel { .. }
             | Self::RetireNames { .. }
             | Self::DeployProgram(_)

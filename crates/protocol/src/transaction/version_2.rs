@@ -177,6 +177,7 @@ impl From<Body> for super::Body {
                     predecessor,
                     region: None,
                     utilization_percent: 0,
+                    versions: Default::default(),
                 })
             }
             Body::Commit(old) => Self::Commit(old.into()),

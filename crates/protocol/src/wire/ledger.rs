@@ -108,6 +108,10 @@ pub enum LedgerRequest {
         probe_key: super::ProbeKey,
         echo_number: u64,
     },
+    /// Answered with `Answer::Versions`, from the node's own state and connections.
+    Versions {
+        id: RequestId,
+    },
 }
 
 /// What an administrator asks of one node, outside the chain.

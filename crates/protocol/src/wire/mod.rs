@@ -11,6 +11,8 @@ mod ledger;
 mod probe;
 mod stream;
 
+use std::ops::RangeInclusive;
+
 pub use executor::*;
 pub use ledger::*;
 pub use probe::*;
@@ -19,13 +21,19 @@ pub use stream::*;
 
 use crate::{ChainId, Error, check_limit};
 
+/// The protocol of the SDKs only grows: a released message keeps its layout, and a new one is an
+/// appended variant that is sent only on a connection whose version has it. The messages that only
+/// nodes exchange grow in the same way, and follow the cluster's active version.
 pub const WIRE_VERSION: u16 = 5;
+/// That of the oldest SDK that this release serves.
+pub const MIN_WIRE_VERSION: u16 = 5;
 /// Of the messages between ledger nodes, which carry some of the client protocol's.
-pub const PEER_VERSION: u16 = 6;
+pub const PEER_VERSION: u16 = crate::VersionRange::SUPPORTED.max as u16;
 pub const FRAME_HEADER_BYTES: usize = 4;
 const MAGIC: [u8; 4] = *b"LSHD";
 
-/// Encoded as `MAGIC`, `WIRE_VERSION` (little-endian) and the fields.
+/// Encoded as `MAGIC`, `WIRE_VERSION` (little-endian), the fields, and `MIN_WIRE_VERSION` if it
+/// differs. A reader ignores further bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub chain_id: ChainId,
@@ -35,26 +43,21 @@ pub struct Hello {
 
 impl Hello {
     pub fn encode(&self) -> Vec<u8> {
-        encode_value(&(MAGIC, WIRE_VERSION.to_le_bytes(), self))
+        self.encode_with_versions(MIN_WIRE_VERSION..=WIRE_VERSION)
     }
 
-    /// Decodes the peer's first payload, and checks its protocol, version and chain.
-    pub fn decode(payload: &[u8], chain_id: ChainId) -> Result<Self, Error> {
-        let Some(([low, high], fields)) =
-            payload.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk)
-        else {
-            return Err(Error::Malformed(
-                "the first frame is not a Leasehold handshake".to_owned(),
-            ));
-        };
-        let version = u16::from_le_bytes([*low, *high]);
-        if version != WIRE_VERSION {
-            return Err(Error::Invalid(format!(
-                "the peer has protocol version {version}, and this program has {WIRE_VERSION}: \
-                 clients and nodes need the same release"
-            )));
+    pub fn encode_with_versions(&self, versions: RangeInclusive<u16>) -> Vec<u8> {
+        let (min_version, max_version) = versions.into_inner();
+        let mut output = encode_value(&(MAGIC, max_version.to_le_bytes(), self));
+        if min_version != max_version {
+            output.extend(min_version.to_le_bytes());
         }
-        let hello: Self = decode_value(fields)?;
+        output
+    }
+
+    /// Decodes the peer's first payload, and checks its protocol, versions and chain.
+    pub fn decode(payload: &[u8], chain_id: ChainId) -> Result<Self, Error> {
+        let (hello, _) = Self::negotiate_version(payload, MIN_WIRE_VERSION..=WIRE_VERSION)?;
         if hello.chain_id != chain_id {
             return Err(Error::ChainMismatch(format!(
                 "the peer is on chain {}, not {chain_id}",
@@ -62,6 +65,36 @@ impl Hello {
             )));
         }
         Ok(hello)
+    }
+
+    /// Also returns the connection's version, which is the greatest that both sides have.
+    pub fn negotiate_version(
+        payload: &[u8],
+        own_versions: RangeInclusive<u16>,
+    ) -> Result<(Self, u16), Error> {
+        let Ok(((MAGIC, max_version, hello), rest)) =
+            postcard::take_from_bytes::<([u8; 4], [u8; 2], Self)>(payload)
+        else {
+            return Err(Error::Malformed(
+                "the first frame is not a Leasehold handshake".to_owned(),
+            ));
+        };
+        let min_version = u16::from_le_bytes(*rest.first_chunk().unwrap_or(&max_version));
+        let max_version = u16::from_le_bytes(max_version);
+        let (own_min_version, own_max_version) = own_versions.into_inner();
+        let version = max_version.min(own_max_version);
+        if version < min_version.max(own_min_version) {
+            let format_range = |min: u16, max: u16| match min == max {
+                true => min.to_string(),
+                false => format!("{min} to {max}"),
+            };
+            return Err(Error::Invalid(format!(
+                "the peer has protocol version {}, and this program has {}: upgrade the older one",
+                format_range(min_version, max_version),
+                format_range(own_min_version, own_max_version)
+            )));
+        }
+        Ok((hello, version))
     }
 }
 

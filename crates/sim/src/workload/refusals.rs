@@ -125,6 +125,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             predecessor: Some(lease),
             region: None,
             utilization_percent: 0,
+            versions: Default::default(),
         }),
         Body::Commit(Commit {
             lease,

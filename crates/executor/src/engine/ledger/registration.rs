@@ -21,12 +21,21 @@ pub(in crate::engine) struct Registration {
     transaction: Option<(Bytes, Time)>,
     retry_at: Time,
     nonce: u64,
+    /// The ledger's refusal of this program's versions, which no retry changes.
+    pub version_error: Option<Error>,
 }
 
 impl Registration {
     pub fn new(config: EngineConfig) -> Self {
         let nonce = config.seed;
-        Self { config, request_id: None, transaction: None, retry_at: Time::ZERO, nonce }
+        Self {
+            config,
+            request_id: None,
+            transaction: None,
+            retry_at: Time::ZERO,
+            nonce,
+            version_error: None,
+        }
     }
 
     /// Whether a `Register` was sent that may still create a lease, and receive delegations.
@@ -89,6 +98,7 @@ impl Registration {
                 predecessor: self.config.predecessor,
                 region: self.config.region.clone(),
                 utilization_percent,
+                versions: leasehold_protocol::VersionRange::SUPPORTED,
             }),
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));
@@ -108,6 +118,10 @@ impl Registration {
         let is_transient = matches!(error, Error::NotLeader { .. } | Error::Unavailable(_));
         if self.request_id == Some(id) && !is_transient {
             tracing::warn!(%error, "cannot register a lease");
+            if matches!(error, Error::Other { code, .. } if code == leasehold_protocol::UNSUPPORTED_VERSION_CODE)
+            {
+                self.version_error = Some(error.clone());
+            }
             (self.request_id, self.transaction) = (None, None);
             self.retry_at = now + REFUSAL_BACKOFF;
         }
