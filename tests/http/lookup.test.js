@@ -56,6 +56,25 @@ test("shows a held credit and an integer", async () => {
   await page.waitForText('td[data-label="Value"]', "1,284");
 });
 
+test("finds a key, a name and a number by default, and marks a resumable match's record", async () => {
+  const game = await client.delegate("searched match", { keys: ["searched/key"] });
+  const viewer = await openPage(cluster.nodes[0].http);
+  const search = async (text, selector, expected) => {
+    await viewer.fill("#lookup-text", text);
+    await viewer.press("#lookup-text", "Enter");
+    await viewer.waitForText(`#lookup-result ${selector}`, expected);
+  };
+  await search("searched match", '[data-key="Delegation"]', String(game.number));
+  await search("searched", "p", "No record, match name or delegation number is searched");
+  await search(String(game.number), '[data-key="Name"]', /searched.match/);
+  await search("searched/key", "p", "locks this record until");
+  await game.revoke();
+  await viewer.waitForText('td[data-label="Locked by"]', `none, but ${game.number} may resume`);
+  await game.abandon();
+  await viewer.waitForText("#lookup-result p", "No record, match name or delegation number");
+  await viewer.close();
+});
+
 test("says why a credit to an unlocked record is held", async () => {
   await client.write(new Transaction().put("short", "abc").add("pool", 2));
   const { number } = await client.delegate("revoked", { keys: ["reserved"] });

@@ -154,6 +154,7 @@ export interface LeaseInfo {
   expiryHeight: number;
   isDraining: boolean;
   isCordoned: boolean;
+  zone: string | null;
   region: string | null;
   /** The recent busy share of its event loop, from 0 to 100. */
   utilizationPercent: number;

@@ -24,6 +24,9 @@ pub struct Status {
     pub agreement: Agreement,
     /// How often the node has diverged since its process started.
     pub divergence_count: u32,
+    /// From the node's configuration. Only `/v1/status` has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -137,6 +140,7 @@ impl From<&NodeStatus> for Status {
             height: status.height.0,
             state_hash: status.state_hash.to_string(),
             agreement: status.agreement,
+            zone: None,
             divergence_count: status.divergence_count,
         }
     }

@@ -163,6 +163,7 @@ pub struct Lease {
     pub is_draining: bool,
     pub is_cordoned: bool,
     pub region: Option<String>,
+    pub zone: Option<String>,
     /// The recent busy share of its event loop, from 0 to 1. It is 1 only while that falls behind.
     pub utilization: f64,
 }
@@ -318,6 +319,7 @@ impl From<&LeaseInfo> for Lease {
             is_draining: lease.is_draining,
             is_cordoned: lease.is_cordoned,
             region: lease.region.clone(),
+            zone: lease.zone.clone(),
             utilization: f64::from(lease.utilization_percent) / 100.0,
         }
     }

@@ -28,6 +28,9 @@ pub struct DevArguments {
     /// The executors get these regions in turn.
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
     regions: Vec<String>,
+    /// The ledger nodes get these zones in turn, and so do the executors.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', value_parser = NonEmptyStringValueParser::new())]
+    zones: Vec<String>,
     /// Ledger nodes that serve reads and do not vote.
     #[arg(long = "replicas", value_name = "N", default_value_t = 0)]
     replica_count: usize,
@@ -50,6 +53,7 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
     let cluster = Cluster::start(ClusterOptions {
         executor_count: arguments.executor_count,
         regions: arguments.regions,
+        zones: arguments.zones,
         replica_count: arguments.replica_count,
         base_port: arguments.base_port.map_or(default_port, BasePort::Exact),
         use_tls: arguments.use_tls,

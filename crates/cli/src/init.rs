@@ -1,6 +1,7 @@
 //! `leasehold init`: generates or updates a deployment.
 
 use std::fs::File;
+use std::io::{Write, stderr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -38,6 +39,11 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
         // Otherwise the chain would be fixed to a file with which no node can start.
         (File::open(path).and_then(leasehold_ledger_state::check_import))
             .with_context(|| format!("cannot import {}", path.display()))?;
+    }
+    if let Some(zone) = hosts.find_majority_zone() {
+        let warning =
+            format!("zone {zone:?} has three or more voters, so its loss stops the ledger");
+        drop(writeln!(stderr(), "warning: {warning}"));
     }
     let mut deployment = generate_deployment(&hosts, directory)?;
     // After a first pass, so that an error in the host list cannot skip a step.

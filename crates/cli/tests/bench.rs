@@ -290,6 +290,25 @@ fn standbys_lose_no_tick_when_an_executor_fails() {
 }
 
 #[test]
+fn the_loss_of_a_zone_reverts_no_protected_match() {
+    let report = run_scenario(
+        r#"
+        name = "zones"
+        seed = 1
+        warmup_s = 10
+        duration_s = 4
+        drain_s = 40
+        cluster = { executor_count = 6, zone_count = 3 }
+        match_group = [{ count = 120, standby = true, lifetime_s = [1e5, 1e5] }]
+        event = [{ at_s = 1, action = "kill", target = "zone", duration_s = 10 }]
+        expect = { max_violations = 0, max_protected_reverts = 0 }
+        "#,
+    );
+    let fault = &report["details"]["faults"][0];
+    assert!(get_number(&fault["effects"]["matches"]) > 40.0, "{fault}");
+}
+
+#[test]
 fn counts_the_protected_matches_that_lose_both_executors() {
     let report = run_scenario(
         r#"

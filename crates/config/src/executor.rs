@@ -38,6 +38,8 @@ pub struct ExecutorConfig {
     pub voters: Vec<String>,
     /// Delegations and their standbys stay among the executors that have the same.
     pub region: Option<String>,
+    /// A failure domain above the host. A standby is in another one.
+    pub zone: Option<String>,
     /// The most delegations that the ledger places here.
     #[serde(default = "get_default_capacity")]
     pub capacity: u32,
@@ -75,6 +77,7 @@ impl ExecutorConfig {
             config.lease_file.iter_mut().for_each(|file| resolve_path(path, file));
             resolve_tls_paths(path, &mut config.tls);
             trim_label("region", &mut config.region)?;
+            trim_label("zone", &mut config.zone)?;
             config.validate()
         })
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checks::{
     check_address, check_addresses, check_limits, check_listen_address, check_name, check_voters,
-    resolve_path, resolve_tls_paths,
+    resolve_path, resolve_tls_paths, trim_label,
 };
 use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml};
 
@@ -22,6 +22,8 @@ pub struct LedgerConfig {
     pub name: String,
     /// Below `VOTER_COUNT` for a voter. Any greater index is a read replica.
     pub index: NodeIndex,
+    /// A failure domain above the host.
+    pub zone: Option<String>,
     /// May be missing or empty: the node then fetches the state from its peers.
     pub data_dir: PathBuf,
     /// Outside `data_dir`, so that a node that lost its disk starts with the same command.
@@ -62,6 +64,7 @@ impl LedgerConfig {
             resolve_path(path, &mut config.genesis);
             config.start_marker_dir.iter_mut().for_each(|directory| resolve_path(path, directory));
             resolve_tls_paths(path, &mut config.tls);
+            trim_label("zone", &mut config.zone)?;
             config.validate()
         })
     }

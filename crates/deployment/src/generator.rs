@@ -50,6 +50,7 @@ impl Generator<'_> {
             data_dir: service.get_state_directory(),
             genesis: GENESIS_FILE.into(),
             start_marker_dir: None,
+            zone: ledger.zone.clone(),
             client_listen: (network.listen, network.client_port).into(),
             peer_listen: (network.listen, network.peer_port).into(),
             http_listen: (network.listen, network.http_port).into(),
@@ -91,7 +92,7 @@ impl Generator<'_> {
     }
 
     fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
-        let ExecutorHost { name, host, region, cores, capacity, capacity_bytes } = executor;
+        let ExecutorHost { name, host, region, zone, cores, capacity, capacity_bytes } = executor;
         let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
         let service = Service { name, chain_id: self.genesis.chain_id, core_count: Some(*cores) };
         let config = ExecutorConfig {
@@ -104,6 +105,7 @@ impl Generator<'_> {
             http_listen: (network.listen, network.executor_http_port).into(),
             voters: self.list_voters(network.client_port),
             region: region.clone(),
+            zone: zone.clone(),
             capacity: capacity.get(),
             capacity_bytes: capacity_bytes.map_or(DEFAULT_EXECUTOR_CAPACITY_BYTES, Into::into),
             checkpoint_models: true,
@@ -174,7 +176,7 @@ impl Generator<'_> {
     }
 
     fn list_voters(&self, port: u16) -> Vec<String> {
-        self.hosts.voters.iter().map(|host| join_address(host, port)).collect()
+        self.hosts.voters.iter().map(|voter| join_address(&voter.host, port)).collect()
     }
 }
 

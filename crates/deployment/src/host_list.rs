@@ -23,7 +23,7 @@ const MAX_NAME_BYTES: usize = 64;
 pub struct HostList {
     #[serde(rename = "version")]
     _version: u32,
-    pub voters: Vec<String>,
+    pub voters: Vec<Voter>,
     #[serde(default, rename = "replica")]
     pub replicas: Vec<Replica>,
     #[serde(default, rename = "executor")]
@@ -41,11 +41,35 @@ pub struct HostList {
 }
 
 #[derive(Debug, Deserialize)]
+#[serde(from = "VoterEntry")]
+pub struct Voter {
+    pub host: String,
+    pub zone: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "expected a host, or a table of host and zone")]
+enum VoterEntry {
+    Host(String),
+    Table { host: String, zone: Option<String> },
+}
+
+impl From<VoterEntry> for Voter {
+    fn from(entry: VoterEntry) -> Self {
+        match entry {
+            VoterEntry::Host(host) => Self { host, zone: None },
+            VoterEntry::Table { host, zone } => Self { host, zone },
+        }
+    }
+}
+
+#[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Replica {
     /// Explicit, so that removing a replica does not renumber the others.
     pub number: std::num::NonZeroU8,
     pub host: String,
+    pub zone: Option<String>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -54,6 +78,7 @@ pub struct ExecutorHost {
     pub name: String,
     pub host: String,
     pub region: Option<String>,
+    pub zone: Option<String>,
     /// The host runs this many executors.
     pub cores: NonZeroU16,
     #[serde(default = "get_default_capacity")]
@@ -102,6 +127,7 @@ pub struct LedgerHost<'a> {
     pub name: String,
     pub index: NodeIndex,
     pub host: &'a str,
+    pub zone: &'a Option<String>,
 }
 
 impl HostList {
@@ -124,15 +150,22 @@ impl HostList {
 
     /// Returns the voters, then the replicas.
     pub fn list_ledgers(&self) -> impl Iterator<Item = LedgerHost<'_>> {
-        let replicas = self
-            .replicas
-            .iter()
-            .map(|replica| (VOTER_COUNT - 1 + usize::from(replica.number.get()), &replica.host));
-        self.voters.iter().enumerate().chain(replicas).map(|(index, host)| LedgerHost {
+        let voters = self.voters.iter().map(|voter| (&voter.host, &voter.zone));
+        let replicas = self.replicas.iter().map(|Replica { number, host, zone }| {
+            (VOTER_COUNT - 1 + usize::from(number.get()), (host, zone))
+        });
+        voters.enumerate().chain(replicas).map(|(index, (host, zone))| LedgerHost {
             name: format_ledger_name(index),
             index: index as NodeIndex,
             host,
+            zone,
         })
+    }
+
+    /// Returns the zone that has most of the voters, if one has.
+    pub fn find_majority_zone(&self) -> Option<&str> {
+        let zones = || self.voters.iter().filter_map(|voter| voter.zone.as_deref());
+        zones().find(|zone| zones().filter(|other| other == zone).count() > VOTER_COUNT / 2)
     }
 
     pub fn list_hosts(&self) -> Vec<&str> {
@@ -153,6 +186,13 @@ impl HostList {
     fn trim_labels(&mut self) -> Result<(), InvalidKey> {
         for (index, executor) in self.executors.iter_mut().enumerate() {
             trim_label(&format!("executor[{index}].region"), &mut executor.region)?;
+            trim_label(&format!("executor[{index}].zone"), &mut executor.zone)?;
+        }
+        for (index, voter) in self.voters.iter_mut().enumerate() {
+            trim_label(&format!("voters[{index}].zone"), &mut voter.zone)?;
+        }
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            trim_label(&format!("replica[{index}].zone"), &mut replica.zone)?;
         }
         Ok(())
     }
@@ -162,7 +202,7 @@ impl HostList {
             let message = format!("expected {VOTER_COUNT} hosts, found {}", self.voters.len());
             return Err(InvalidKey::new("voters", message));
         }
-        let voters = enumerate_keys(&self.voters, "voters", "", |host| host);
+        let voters = enumerate_keys(&self.voters, "voters", "", |voter| &voter.host);
         let replicas = enumerate_keys(&self.replicas, "replica", ".host", |entry| &entry.host);
         let executors = enumerate_keys(&self.executors, "executor", ".host", |entry| &entry.host);
         // Two nodes of one kind on a host would need the same ports.

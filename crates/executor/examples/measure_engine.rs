@@ -227,6 +227,7 @@ fn start_harness(match_count: usize) -> Harness {
         is_simulated: false,
         predecessor: None,
         region: None,
+        zone: None,
     };
     let mut harness = Harness {
         engine: Engine::new(config),

@@ -130,11 +130,13 @@ impl State {
                 address,
                 capacity,
                 region,
+                zone,
                 utilization_percent,
                 ..
             }) => {
                 check_limit("utilization_percent", (*utilization_percent).into(), 100)?;
                 region.iter().try_for_each(|name| check_name("region", name))?;
+                zone.iter().try_for_each(|name| check_name("zone", name))?;
                 check_name("executor name", executor)?;
                 check_name("executor address", address)?;
                 check_positive("capacity", (*capacity).into())

@@ -1,6 +1,6 @@
 //! The choice of a group's standby.
 
-use leasehold_protocol::{GroupId, GroupInfo, GroupReport, LeaseInfo};
+use leasehold_protocol::{GroupId, GroupInfo, GroupReport, LeaseInfo, STANDBY_RANK_COUNT};
 
 use crate::load::{Load, PERCENT};
 use crate::{Lease, State};
@@ -10,10 +10,10 @@ const CANDIDATE_COUNT: usize = 3;
 /// ask at the same time still differ.
 const LOAD_STEP: Load = 25 * PERCENT;
 const GROUP_STEP: usize = 4;
-/// Candidates are among the usable leases that follow the primary, cyclically by ID. Each lease
-/// follows equally many primaries, and a report costs the same in a fleet of any size.
+/// Candidates are among this many usable leases of each rank, cyclically by ID, from a start that
+/// gives each lease equally many primaries.
 const MAX_RANKED_LEASES: usize = 32;
-/// The search for leases on other hosts ends after this many on the primary's.
+/// Without zones, the search for leases on other hosts ends after this many on the primary's.
 const MAX_SAME_HOST_LEASES: usize = 256;
 
 /// What delegations count toward a lease's `capacity` and `capacity_bytes`.
@@ -61,7 +61,7 @@ impl State {
         })
     }
 
-    /// Prefers the primary's region, and then another host. Among those it prefers a lease that
+    /// Prefers the primary's region, then another zone, then another host, and then a lease that
     /// is not saturated, stands by for the fewest groups of this primary, and has the least load.
     /// Groups that ask at the same time get different leases, because each starts at its own index.
     fn list_candidates(&self, group: &GroupInfo, primary: &LeaseInfo) -> Vec<LeaseInfo> {
@@ -99,22 +99,39 @@ impl State {
         candidates.into_iter().cloned().collect()
     }
 
-    /// Returns possible standbys on other hosts of the region, on the same host, and elsewhere.
-    fn sample_leases(&self, group: &GroupInfo, primary: &LeaseInfo) -> [Vec<&Lease>; 3] {
+    /// Returns possible standbys, by the rank of their location.
+    fn sample_leases(
+        &self,
+        group: &GroupInfo,
+        primary: &LeaseInfo,
+    ) -> [Vec<&Lease>; STANDBY_RANK_COUNT] {
         let earlier = self.iterate_leases().take_while(|lease| lease.info.id < primary.id);
         let usable = (self.leases.iterate_rows_from(primary.id.0).chain(earlier))
             .filter(|lease| lease.is_usable(self.get_height() + 1))
             .filter(|lease| lease.info.executor != primary.executor);
-        let mut samples: [Vec<_>; 3] = Default::default();
+        let mut samples: [Vec<_>; STANDBY_RANK_COUNT] = Default::default();
         for lease in usable {
             let regions = lease.info.region.as_ref().zip(primary.region.as_ref());
             if regions.is_some_and(|(own, other)| own != other) && !group.allows_remote_standby {
                 continue;
             }
-            samples[lease.info.rank_location(&primary.region, &primary.address)].push(lease);
-            if samples[0].len() == MAX_RANKED_LEASES || samples[1].len() == MAX_SAME_HOST_LEASES {
+            samples[primary.get_location().rank_standby(lease.info.get_location())].push(lease);
+            let [best, _, same_host, _] = samples.each_ref().map(Vec::len);
+            if primary.zone.is_none()
+                && (best == MAX_RANKED_LEASES || same_host == MAX_SAME_HOST_LEASES)
+            {
                 break;
             }
+        }
+        if let [other_zones, other_hosts, same_host, _] = &mut samples
+            && primary.zone.is_some()
+        {
+            // Zones that started one after another would all get the first leases of the next.
+            let neighbors = || other_hosts.iter().chain(&*same_host);
+            let index = neighbors().filter(|lease| lease.info.id < primary.id).count();
+            let start = index * other_zones.len() / (neighbors().count() + 1);
+            other_zones.sort_unstable_by_key(|lease| lease.info.id);
+            other_zones.rotate_left(start);
         }
         samples.iter_mut().for_each(|leases| leases.truncate(MAX_RANKED_LEASES));
         samples

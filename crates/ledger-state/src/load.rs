@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_protocol::Height;
+use leasehold_protocol::{Height, Separation};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lease, State};
@@ -136,11 +136,16 @@ impl RegionLoad {
     }
 }
 
-/// Counts the executors of the largest host, or one if there is no other host.
+/// Counts the executors of the largest zone or host whose loss would leave others, or else one.
 fn count_largest_failure(leases: &[&Lease]) -> u64 {
-    let mut counts = BTreeMap::new();
-    leases.iter().for_each(|lease| *counts.entry(lease.info.get_host()).or_default() += 1);
-    counts.values().copied().max().filter(|_| counts.len() > 1).unwrap_or(1)
+    let count_largest_domain = |size| {
+        let mut counts = BTreeMap::new();
+        for domain in leases.iter().filter_map(|lease| lease.info.get_location().get_domain(size)) {
+            *counts.entry(domain).or_default() += 1;
+        }
+        counts.values().copied().max().filter(|_| counts.len() > 1)
+    };
+    count_largest_domain(Separation::Zone).max(count_largest_domain(Separation::Host)).unwrap_or(1)
 }
 
 /// The executors without a region count as one region.

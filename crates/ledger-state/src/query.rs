@@ -53,6 +53,10 @@ impl State {
                 let number = origin.map(|origin| self.find_latest_number(origin));
                 Answer::Delegations(vec![number.and_then(|number| self.find_info(number, true))])
             }
+            Query::DelegationByKey(key) => {
+                let holder = self.find_visible_holder(key, viewer);
+                Answer::Delegations(vec![holder.and_then(|number| self.find_info(number, false))])
+            }
             Query::DelegationByOrigin(origin) => {
                 Answer::Delegations(vec![self.find_info(self.find_latest_number(*origin), false)])
             }

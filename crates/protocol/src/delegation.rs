@@ -199,6 +199,8 @@ pub struct LeaseInfo {
     /// That of the last commit.
     pub utilization_percent: u8,
     pub versions: crate::VersionRange,
+    /// A failure domain above the host.
+    pub zone: Option<String>,
 }
 
 crate::define_layout!(LeaseInfo {
@@ -206,27 +208,18 @@ crate::define_layout!(LeaseInfo {
         renewal_height, expiry_height, is_draining, is_cordoned] region [utilization_percent],
     added: [
         versions,
+        zone,
     ],
 });
 
-/// Returns the host of a `host:port`.
-pub fn parse_address_host(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
-}
-
 impl LeaseInfo {
-    /// Returns the host of `address`, which is the executor's failure domain.
     pub fn get_host(&self) -> &str {
-        parse_address_host(&self.address)
+        crate::parse_address_host(&self.address)
     }
 
-    /// Ranks its location for a standby of the executor with `region` and `address`: 0 on another
-    /// host of that region, 1 on the same host, and 2 elsewhere.
-    pub fn rank_location(&self, region: &Option<String>, address: &str) -> usize {
-        match self.region == *region {
-            true => (self.get_host() == parse_address_host(address)).into(),
-            false => 2,
-        }
+    pub fn get_location(&self) -> crate::Location<'_> {
+        let (region, zone) = (self.region.as_deref(), self.zone.as_deref());
+        crate::Location { region, zone, address: &self.address }
     }
 }
 

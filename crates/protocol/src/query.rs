@@ -73,6 +73,9 @@ pub enum Query {
     /// `Delegations` with one element, without its keys. With a valid token of one of its writers,
     /// this also reports the delegation's executor as unreachable.
     UnreachableDelegation(DelegationNumber),
+    /// `Delegations` with one element, without its keys: the one that locks this key, or that a
+    /// write of it would abandon. The latter is withheld with a private record.
+    DelegationByKey(String),
 }
 
 impl Query {
@@ -85,6 +88,7 @@ impl Query {
                 | Self::Checkpoint(_)
                 | Self::Delegations { .. }
                 | Self::DelegationByName { .. }
+                | Self::DelegationByKey(_)
                 | Self::ListDelegations { .. }
                 | Self::UnreachableDelegation(_)
         )

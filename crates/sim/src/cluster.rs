@@ -24,6 +24,7 @@ const MIN_WRITES_PER_S_PER_EXECUTOR: u32 = 5;
 pub struct ExecutorSettings {
     pub host: usize,
     pub region: Option<&'static str>,
+    pub zone: Option<&'static str>,
     /// The simulated load of one delegation, in percent of the event loop.
     pub delegation_percent: u32,
     pub capacity: u32,
@@ -60,12 +61,14 @@ impl Cluster {
         let host_count = draw_element(rng, &[1, 2, 3, executor_count, executor_count]);
         let small_probability = draw_element(rng, &[0.0, 0.0, 0.3, 1.0]);
         let regions = &["a", "b", "c"][..draw_element(rng, &[0, 0, 0, 1, 2, 2, 3]).min(host_count)];
+        let zones = &["x", "y", "z"][..[0, 2, 0, 3][executor_count % 4]];
         let cost_percent = draw_element(rng, &[0, 0, 5, 15]);
         let draw_settings = |index| {
             let is_small = rng.random_bool(small_probability);
             ExecutorSettings {
                 host: index % host_count,
                 region: regions.iter().cycle().nth(index % host_count).copied(),
+                zone: zones.iter().cycle().nth(index % host_count).copied(),
                 // Uneven, so that the ledger rebalances.
                 delegation_percent: cost_percent * draw_element(rng, &[1, 1, 3]),
                 capacity: if is_small { draw_element(rng, &[3, 8, 100]) } else { 100 },
@@ -102,6 +105,7 @@ impl Cluster {
         let create_settings = |host| ExecutorSettings {
             host,
             region: None,
+            zone: None,
             delegation_percent: 0,
             capacity: 100,
             capacity_bytes: u64::MAX,

@@ -50,6 +50,7 @@ impl ExecutorNode {
             name: get_executor_name(process),
             address: context.cluster.get_address(process),
             region: settings.region.map(str::to_owned),
+            zone: settings.zone.map(str::to_owned),
             capacity: settings.capacity,
             capacity_bytes: settings.capacity_bytes,
             training_bytes: settings.training_bytes,

@@ -291,6 +291,7 @@ fn format_status(cluster: &ClusterStatus) -> String {
             lease.executor.clone(),
             lease.address.clone(),
             format_optional(lease.region.as_ref()),
+            format_optional(lease.zone.as_ref()),
             state.to_owned(),
             format!("{:.0}%", 100.0 * lease.utilization),
             format!("{} of {}", lease.delegation_count, lease.capacity),
@@ -305,6 +306,7 @@ fn format_status(cluster: &ClusterStatus) -> String {
         "EXECUTOR",
         "ADDRESS",
         "REGION",
+        "ZONE",
         "STATE",
         "UTILIZATION",
         "DELEGATIONS",
@@ -342,6 +344,7 @@ mod tests {
             state_hash: String::new(),
             agreement: Agreement::Agreed,
             divergence_count: 0,
+            zone: None,
         };
         let statuses = [0, 1, 2, 3, 4].map(|index| Some(create_status(index)));
         let list_safety = |lagging_voters: &[NodeIndex]| {
@@ -370,6 +373,7 @@ mod tests {
             is_draining: false,
             is_cordoned: false,
             region: None,
+            zone: None,
             utilization: 0.0,
         });
         let can_move_at = |height| can_move_delegations(&leases, height, |name| name == "stopping");

@@ -255,6 +255,27 @@ fn starts_no_voter_that_cannot_record_the_start_of_the_chain() -> Result<()> {
 }
 
 #[test]
+fn passes_zones_to_the_nodes_and_warns_of_one_with_three_voters() -> Result<()> {
+    let deployment = Deployment::create()?;
+    let path = deployment.get_path().join("hosts.toml");
+    let mut text = fs::read_to_string(&path)?.replace("cores", "zone = 'b ', cores");
+    for number in 1..=3 {
+        let host = format!(r#""{}.{number}""#, deployment.network);
+        text = text.replace(&host, &format!("{{ host = {host}, zone = 'a' }}"));
+        fs::write(&path, &text)?;
+        let mut command = std::process::Command::new(BINARY);
+        let output = command.current_dir(deployment.get_path()).arg("init").output()?;
+        let has_warning = String::from_utf8(output.stderr)?.contains(r#"zone "a" has three"#);
+        assert_eq!((output.status.success(), has_warning), (true, number == 3));
+    }
+    assert_eq!(deployment.load_ledger_config("ledger-1")?.zone.as_deref(), Some("a"));
+    assert_eq!(deployment.load_executor_config()?.zone.as_deref(), Some("b"));
+    fs::write(&path, text.replacen("zone = 'a'", "zones = 'a'", 1))?;
+    assert_failure(deployment.get_path(), "init", "a table of host and zone");
+    Ok(())
+}
+
+#[test]
 fn removes_the_spaces_around_a_region() -> Result<()> {
     let deployment = Deployment::create()?;
     let path = deployment.get_path().join("hosts.toml");

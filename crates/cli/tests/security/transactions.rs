@@ -75,6 +75,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         capacity_bytes: u64::MAX,
         predecessor: None,
         region: None,
+        zone: None,
         utilization_percent: 0,
         versions: Default::default(),
     });

@@ -206,6 +206,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         capacity_bytes: u64::MAX,
         predecessor: None,
         region: None,
+        zone: None,
         utilization_percent: 0,
         versions: Default::default(),
     });

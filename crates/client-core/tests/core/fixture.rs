@@ -357,6 +357,7 @@ impl Fixture {
             is_draining: false,
             is_cordoned: false,
             region: None,
+            zone: None,
             utilization_percent: 0,
             versions: Default::default(),
         };

@@ -30,7 +30,7 @@ convert_structs! {
     HolderRank { delegation, epoch }
     LeaseInfo {
         id, executor, address, capacity, delegation_count, renewal_height, expiry_height,
-        is_draining, is_cordoned, region, utilization_percent,
+        is_draining, is_cordoned, region, zone, utilization_percent,
     }
     OutcomeEntry { cursor, height, owner, name, number, committed_sequence, outcome }
     Receipt { height, index, result }

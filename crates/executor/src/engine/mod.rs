@@ -66,6 +66,7 @@ pub struct EngineConfig {
     /// The `host:port` that the ledger gives to clients.
     pub address: String,
     pub region: Option<String>,
+    pub zone: Option<String>,
     /// The most delegations that the ledger places here.
     pub capacity: u32,
     /// The limit on the sum of all value lengths, for placement and for growth.

@@ -91,6 +91,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
         region: config.region.clone(),
+        zone: config.zone.clone(),
         capacity: config.capacity,
         capacity_bytes: config.capacity_bytes,
         training_bytes: config.checkpoint_models.then_some(DEFAULT_TRAINING_BYTES),

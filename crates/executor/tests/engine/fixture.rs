@@ -571,5 +571,6 @@ pub fn create_config(number: usize, seed: u64) -> EngineConfig {
         is_simulated: true,
         predecessor: None,
         region: None,
+        zone: None,
     }
 }

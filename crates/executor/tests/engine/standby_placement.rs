@@ -29,8 +29,12 @@ fn delegate_to(cluster: &mut Cluster, name: &str, executor: usize) -> Assignment
 }
 
 #[test]
-fn relocates_a_standby_when_another_host_or_its_own_region_returns() {
-    let configurations: [fn(usize, &mut EngineConfig); 2] = [
+fn relocates_a_standby_when_another_zone_or_host_or_its_own_region_returns() {
+    let configurations: [fn(usize, &mut EngineConfig); 3] = [
+        |index, config| {
+            config.address = format!("host-{index}:{}", index + 1);
+            config.zone = Some(format!("zone-{}", index / 2));
+        },
         |index, config| config.address = format!("host-{}:{}", index / 2, index + 1),
         |index, config| config.region = Some(["eu", "us", "eu"][index].to_owned()),
     ];

@@ -16,6 +16,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             capacity_bytes: u64::MAX,
             predecessor: None,
             region: None,
+            zone: None,
             utilization_percent: 0,
             versions: Default::default(),
         });

@@ -207,6 +207,7 @@ impl Node {
                 capacity_bytes: u64::MAX,
                 predecessor: None,
                 region: None,
+                zone: None,
                 utilization_percent: 0,
                 versions: Default::default(),
             }),

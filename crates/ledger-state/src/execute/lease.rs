@@ -112,6 +112,7 @@ impl PendingBlock {
             is_draining: false,
             is_cordoned: self.state.maps.executors.is_cordoned(executor),
             region: region.map(str::to_owned),
+            zone: registration.zone.clone().filter(|_| self.state.get_rules().records_zones),
             utilization_percent,
             versions: registration.versions,
         };

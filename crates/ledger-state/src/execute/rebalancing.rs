@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use leasehold_protocol::{Height, LeaseEvent, LeaseId};
+use leasehold_protocol::{Height, LeaseEvent, LeaseId, Separation};
 
 use super::PendingBlock;
 use super::projection::{ProjectedGroup, Projection};
@@ -71,7 +71,8 @@ struct Round<'a> {
     planned_sizes: BTreeMap<LeaseId, GroupSize>,
     height: Height,
     projection: Projection<'a>,
-    has_several_hosts: bool,
+    /// The greatest between two serving leases, which each group then keeps.
+    separation: Separation,
     events: Vec<(LeaseId, LeaseEvent)>,
     /// The new values of `Lease::requested_switches`.
     switches: BTreeMap<LeaseId, Vec<RequestedSwitch>>,
@@ -98,12 +99,13 @@ impl<'a> Round<'a> {
     /// Starts from the requested switches that may still happen. `leases[0]` is serving.
     fn new(state: &'a State, leases: &[&'a Lease]) -> Self {
         let projection = Projection::new(state, leases);
-        let has_several_hosts = (projection.iterate_receivers())
-            .any(|(_, it)| it.info.get_host() != leases[0].info.get_host());
+        let locations = projection.iterate_receivers().map(|(_, lease)| lease.info.get_location());
+        let locations: Vec<_> = locations.chain([leases[0].info.get_location()]).collect();
+        let separation = Separation::find_greatest(&locations);
         let (height, events, switches) = (state.get_height(), Vec::new(), BTreeMap::new());
         let planned_sizes = BTreeMap::new();
         let mut round =
-            Self { state, planned_sizes, height, projection, has_several_hosts, events, switches };
+            Self { state, planned_sizes, height, projection, separation, events, switches };
         for lease in leases.iter().filter(|lease| !lease.requested_switches.is_empty()) {
             round.switches.insert(lease.info.id, Vec::new());
             for &switch in &lease.requested_switches {
@@ -126,9 +128,14 @@ impl<'a> Round<'a> {
     /// Iterates over the possible standbys of `primary`, the least loaded first. A group's next
     /// primary is one of them too, because it is the standby until the switch.
     fn iterate_peers(&self, primary: &Lease) -> impl Iterator<Item = (Load, &'a Lease)> {
-        self.projection.iterate_receivers().filter(|(_, peer)| match self.has_several_hosts {
-            true => peer.info.get_host() != primary.info.get_host(),
-            false => peer.info.executor != primary.info.executor,
+        let location = primary.info.get_location();
+        let size = match location.zone {
+            Some(_) => self.separation,
+            None => self.separation.min(Separation::Host),
+        };
+        self.projection.iterate_receivers().filter(move |(_, peer)| match size {
+            Separation::Process => peer.info.executor != primary.info.executor,
+            _ => location.get_separation(peer.info.get_location()) >= size,
         })
     }
 

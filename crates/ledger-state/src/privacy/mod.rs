@@ -267,6 +267,18 @@ impl State {
         records
     }
 
+    /// Returns the delegation that locks `key`, or that may resume with it unless it is withheld.
+    pub(crate) fn find_visible_holder(
+        &self,
+        key: &str,
+        viewer: Viewer<'_>,
+    ) -> Option<DelegationNumber> {
+        let view = self.read_views([key].into_iter()).pop()?;
+        let holder = view.holder?;
+        (holder.is_locking() || (holder.is_resumable() && !self.hides_record(key, &view, viewer)))
+            .then(|| holder.get_number())
+    }
+
     /// Removes the withheld records from a checkpoint of `row`. For a holder of one of its tokens,
     /// the original keys remain and look absent, as they do on the executor.
     pub(crate) fn filter_checkpoint(

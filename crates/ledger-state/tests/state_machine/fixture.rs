@@ -95,6 +95,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         capacity_bytes: u64::MAX,
         predecessor: None,
         region: None,
+        zone: None,
         utilization_percent: 0,
         versions: Default::default(),
     })

@@ -24,6 +24,8 @@ struct Fleet {
     draining_lease: Option<LeaseId>,
     /// Multiplies the reports of an executor whose core is slow at present.
     slowdowns: BTreeMap<LeaseId, f64>,
+    /// If there are several, the hosts that are added are dealt to them in turn.
+    zone_count: u32,
     request_count: usize,
 }
 
@@ -38,6 +40,7 @@ impl Fleet {
             targets: BTreeMap::new(),
             draining_lease: None,
             slowdowns: BTreeMap::new(),
+            zone_count: 1,
             request_count: 0,
         };
         hosts.iter().for_each(|&host| fleet.add_executor(host));
@@ -47,10 +50,12 @@ impl Fleet {
     fn add_executor(&mut self, host: u32) {
         let name = format!("executor-{}", self.ledger.healthy_leases.last().map_or(0, |it| it.0));
         let mut registration = create_located_register(&name, host, None);
-        let Body::Register(Registration { utilization_percent, .. }) = &mut registration else {
+        let Body::Register(Registration { utilization_percent, zone, .. }) = &mut registration
+        else {
             unreachable!()
         };
         *utilization_percent = 1;
+        *zone = (self.zone_count > 1).then(|| (host % self.zone_count).to_string());
         let Ok(Effect::Registered { lease, .. }) =
             self.run_block(vec![(EXECUTOR, registration)]).remove(0)
         else {
@@ -381,4 +386,37 @@ fn burst_within_one_block_leaves_the_reserve_for_its_own_failover() {
     fleet.run_blocks(20);
     assert!(fleet.offer_matches(&[0.3; 500], CONFIGURATIONS[1]) > 0);
     assert!((30.0..=45.0).contains(&fleet.get_mean_load()), "{:?}", fleet.history[0]);
+}
+
+#[test]
+fn admission_leaves_room_for_the_loss_of_a_zone() {
+    let measure_full_load = |zone_count| {
+        let mut fleet = Fleet { zone_count, ..Fleet::new(&[]) };
+        (0..6).for_each(|host| fleet.add_executor(host));
+        for _ in 0..30 {
+            fleet.offer_matches(&[0.5; 40], CONFIGURATIONS[1]);
+            fleet.run_blocks(10);
+        }
+        fleet.get_mean_load()
+    };
+    let loads = [1, 3].map(measure_full_load);
+    assert!(loads[0] > 65.0 && (50.0..=61.0).contains(&loads[1]), "{loads:?}");
+}
+
+#[test]
+fn rebalancing_keeps_each_group_in_two_zones() {
+    let mut fleet = Fleet { zone_count: 2, ..Fleet::new(&[]) };
+    (0..2).for_each(|host| fleet.add_executor(host));
+    fleet.fill_executors(35.0, CONFIGURATIONS[2]);
+    (2..6).for_each(|host| fleet.add_executor(host));
+    fleet.costs.values_mut().for_each(|cost| *cost *= 2.5);
+    for _ in 0..MINUTE_BLOCKS {
+        fleet.run_blocks(1);
+        let state = &fleet.ledger.state;
+        for group in state.iterate_groups() {
+            let get_zone = |id| &state.find_lease(id).unwrap().info.zone;
+            assert_ne!(group.standby.map(get_zone), Some(get_zone(group.primary)));
+        }
+    }
+    assert!(fleet.request_count > 0);
 }

@@ -44,3 +44,4 @@ mod unreachable;
 mod upgrades;
 mod watches;
 mod withholding;
+mod zones;

@@ -121,6 +121,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 capacity_bytes,
                 predecessor: None,
                 region: None,
+                zone: None,
                 utilization_percent: 0,
                 versions: Default::default(),
             }),

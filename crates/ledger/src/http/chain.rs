@@ -155,7 +155,8 @@ pub(super) async fn get_parameters(State(server): Shared, _: Query<NoParameters>
 #[utoipa::path(get, path = "/v1/status", tag = "node",
     responses((status = OK, description = "The node's own view", body = api::Status)))]
 pub(super) async fn get_status(State(server): Shared, _: Query<NoParameters>) -> ApiResult {
-    server.respond_with(&api::Status::from(&server.node.get_status()))
+    let zone = server.node.get_config().zone.clone();
+    server.respond_with(&api::Status { zone, ..api::Status::from(&server.node.get_status()) })
 }
 
 /// Checks that the process is running

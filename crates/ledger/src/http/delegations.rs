@@ -43,6 +43,15 @@ pub(super) struct NameParameters {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub(super) struct KeyParameters {
+    key: String,
+    /// Reads this node's own state, at this height or later. The default is a linearizable read.
+    min_height: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub(super) struct OutcomeParameters {
     /// The ID of a principal. The default is all owners.
     owner: Option<u32>,
@@ -79,6 +88,18 @@ pub(super) async fn find_delegation(
 ) -> ApiResult {
     let subject = format!("a delegation of principal {owner} with the name {name:?}");
     let query = protocol::Query::DelegationByName { owner: PrincipalId(owner), name };
+    server.respond_with(&read_delegation(&server, min_height, query, subject).await?)
+}
+
+/// Finds the delegation that locks a key, or that a write of the key would abandon
+#[utoipa::path(get, path = "/v1/holding-delegation", tag = "delegations", params(KeyParameters),
+    responses((status = OK, description = "The delegation, without its keys", body = DelegationResponse)))]
+pub(super) async fn find_holder(
+    server: Caller,
+    Query(KeyParameters { key, min_height }): Query<KeyParameters>,
+) -> ApiResult {
+    let subject = format!("an active or resumable delegation with the key {key:?}");
+    let query = protocol::Query::DelegationByKey(key);
     server.respond_with(&read_delegation(&server, min_height, query, subject).await?)
 }
 

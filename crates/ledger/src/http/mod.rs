@@ -90,6 +90,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(records::list_records))
         .routes(routes!(delegations::list_delegations))
         .routes(routes!(delegations::find_delegation))
+        .routes(routes!(delegations::find_holder))
         .routes(routes!(delegations::get_delegation))
         .routes(routes!(delegations::get_checkpoint))
         .routes(routes!(delegations::list_outcomes))

@@ -179,6 +179,8 @@ pub struct Registration {
     /// As in `Commit`.
     pub utilization_percent: u8,
     pub versions: crate::VersionRange,
+    /// A failure domain above the host.
+    pub zone: Option<String>,
 }
 
 crate::define_layout!(Registration {
@@ -186,6 +188,7 @@ crate::define_layout!(Registration {
         [utilization_percent],
     added: [
         versions,
+        zone,
     ],
 });
 

@@ -176,6 +176,7 @@ impl From<Body> for super::Body {
                     capacity_bytes,
                     predecessor,
                     region: None,
+                    zone: None,
                     utilization_percent: 0,
                     versions: Default::default(),
                 })

@@ -124,6 +124,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             capacity_bytes: 1,
             predecessor: Some(lease),
             region: None,
+            zone: None,
             utilization_percent: 0,
             versions: Default::default(),
         }),

@@ -97,6 +97,7 @@ impl Registration {
                 capacity_bytes: self.config.capacity_bytes,
                 predecessor: self.config.predecessor,
                 region: self.config.region.clone(),
+                zone: self.config.zone.clone(),
                 utilization_percent,
                 versions: leasehold_protocol::VersionRange::SUPPORTED,
             }),

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
-use leasehold_protocol::{Error, GroupChange, GroupId, GroupInfo, GroupReport, LeaseId, Time};
+use leasehold_protocol::{
+    Error, GroupChange, GroupId, GroupInfo, GroupReport, LeaseId, Location, Time,
+};
 
 use super::candidates::Candidates;
 use super::group::Group;
@@ -162,9 +164,11 @@ impl Groups {
     }
 
     /// Returns the address of each attached standby.
-    pub(super) fn iterate_peers(&self) -> impl Iterator<Item = (&str, &PeerMonitor)> + Clone {
+    pub(super) fn iterate_peers(
+        &self,
+    ) -> impl Iterator<Item = (Location<'_>, &PeerMonitor)> + Clone {
         let standbys = self.groups.values().filter_map(|group| group.standby.as_ref());
-        standbys.map(|stream| (stream.receiver.address.as_str(), &stream.monitor))
+        standbys.map(|stream| (stream.receiver.get_location(), &stream.monitor))
     }
 
     /// Follows every input and task.

@@ -23,8 +23,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
 use leasehold_protocol::wire::{LedgerRequest, OpenStream, RequestId};
 use leasehold_protocol::{
-    Body, Consistency, GroupChange, GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, Query, Time,
-    Transaction,
+    Body, Consistency, GroupChange, GroupEpoch, GroupId, Height, LeaseId, LeaseInfo, Location,
+    Query, Time, Transaction,
 };
 
 use self::groups::Groups;
@@ -79,7 +79,12 @@ impl StandbyContext<'_> {
     }
 
     fn rank_location(&self, lease: &LeaseInfo) -> usize {
-        lease.rank_location(&self.config.region, &self.config.address)
+        self.get_location().rank_standby(lease.get_location())
+    }
+
+    fn get_location(&self) -> Location<'_> {
+        let EngineConfig { region, zone, address, .. } = self.config;
+        Location { region: region.as_deref(), zone: zone.as_deref(), address }
     }
 
     /// Nobody else can compute this signature, and no stream has it, since its receiver is this lease.
@@ -154,7 +159,7 @@ impl Standby {
     /// Gives up on the peers that have timed out, and submits the changes that are now needed.
     pub fn request_changes(&mut self, context: &mut StandbyContext<'_>) {
         let peers = self.groups.iterate_peers().chain(self.replicas.iterate_peers());
-        let isolation = Isolation::from_peers(&context.config.address, peers);
+        let isolation = Isolation::from_peers(context.get_location(), peers);
         self.groups.check_streams(context, &mut self.ping, isolation);
         self.replicas.check_primaries(context, &mut self.ping, isolation);
         self.ping.send_due_ping(context);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::ECHO_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Consistency, Height, Query, Time, parse_address_host};
+use leasehold_protocol::{Consistency, Height, Location, Query, Separation, Time};
 
 use super::StandbyContext;
 use super::stream::MAX_LAG_PERIODS;
@@ -113,21 +113,19 @@ pub(super) enum Isolation {
 }
 
 impl Isolation {
-    /// Takes each peer's address. The failure domains are the other hosts, or the executors if all
-    /// share the host of `own_address`.
+    /// The failure domains are the largest that separate this executor from any of its peers.
     pub fn from_peers<'a>(
-        own_address: &str,
-        peers: impl Iterator<Item = (&'a str, &'a PeerMonitor)> + Clone,
+        own: Location<'a>,
+        peers: impl Iterator<Item = (Location<'a>, &'a PeerMonitor)> + Clone,
     ) -> Self {
         if !peers.clone().any(|(_, monitor)| monitor.is_suspecting()) {
             return Self::Unlikely;
         }
-        let is_remote = |address| parse_address_host(address) != parse_address_host(own_address);
-        let has_remote = peers.clone().any(|(peer, _)| is_remote(peer));
-        let mut domains = BTreeMap::<&str, bool>::new();
-        for (peer, monitor) in peers.filter(|(peer, _)| is_remote(peer) == has_remote) {
-            let domain = if has_remote { parse_address_host(peer) } else { peer };
-            *domains.entry(domain).or_insert(true) &= monitor.is_suspecting();
+        let separations = peers.clone().map(|(peer, _)| own.get_separation(peer));
+        let size = separations.max().unwrap_or(Separation::Process);
+        let mut domains = BTreeMap::new();
+        for (peer, monitor) in peers.filter(|&(peer, _)| own.get_separation(peer) == size) {
+            *domains.entry(peer.get_domain(size)).or_insert(true) &= monitor.is_suspecting();
         }
         match domains.values().filter(|&&is_lost| is_lost).count() {
             1 if domains.len() == 1 => Self::Possible,
@@ -233,20 +231,29 @@ impl PeerMonitor {
 mod tests {
     use super::*;
 
-    /// Each peer is its address and whether it is silent. This executor is on host `a`.
+    /// Parses `ADDRESS` or `ZONE/ADDRESS`.
+    fn parse_location(text: &str) -> Location<'_> {
+        let (zone, address) = text.split_once('/').unzip();
+        Location { region: None, zone, address: address.unwrap_or(text) }
+    }
+
+    /// Each peer is its location and whether it is silent. This executor is on host `a` in zone `x`.
     fn classify_peers(peers: &[(&str, bool)]) -> Isolation {
         let create_monitor = |is_silent| PeerMonitor {
             silent_periods: u32::from(is_silent) * TIMEOUT_PERIODS,
             ..PeerMonitor::default()
         };
         let monitors: Vec<_> = peers.iter().map(|peer| create_monitor(peer.1)).collect();
-        Isolation::from_peers("a:0", peers.iter().map(|peer| peer.0).zip(&monitors))
+        let locations = peers.iter().map(|peer| parse_location(peer.0));
+        Isolation::from_peers(parse_location("x/a:0"), locations.zip(&monitors))
     }
 
     #[test]
     fn counts_another_host_once_and_executors_only_on_a_single_host() {
         use Isolation::*;
-        let cases: [(&[_], _); 7] = [
+        let cases: [(&[_], _); 9] = [
+            (&[("y/b:1", true), ("y/c:1", true), ("z/d:1", false)], Unlikely),
+            (&[("y/b:1", true), ("z/c:1", true), ("x/d:1", false), ("x/e:1", false)], Likely),
             (&[("b:1", true), ("b:2", true), ("c:1", false)], Unlikely),
             (&[("b:1", true), ("b:2", false)], Unlikely),
             (&[("b:1", true), ("b:2", true)], Possible),

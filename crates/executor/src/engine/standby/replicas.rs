@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use leasehold_protocol::wire::{OpenStream, RequestId, StreamStatus};
 use leasehold_protocol::{
     Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport, Height,
-    LeaseInfo, Time,
+    LeaseInfo, Location, Time,
 };
 
 use super::groups::Groups;
@@ -250,9 +250,11 @@ impl Replicas {
         }
     }
 
-    pub(super) fn iterate_peers(&self) -> impl Iterator<Item = (&str, &PeerMonitor)> + Clone {
+    pub(super) fn iterate_peers(
+        &self,
+    ) -> impl Iterator<Item = (Location<'_>, &PeerMonitor)> + Clone {
         let attached = self.receivers.values().filter(|receiver| receiver.is_attached);
-        attached.map(|receiver| (receiver.primary.address.as_str(), &receiver.monitor))
+        attached.map(|receiver| (receiver.primary.get_location(), &receiver.monitor))
     }
 
     pub(super) fn check_primaries(

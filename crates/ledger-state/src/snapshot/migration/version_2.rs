@@ -189,6 +189,7 @@ impl From<LeaseInfo> for protocol::LeaseInfo {
             is_draining: old.is_draining,
             is_cordoned: old.is_cordoned,
             region: None,
+            zone: None,
             utilization_percent: 0,
             versions: Default::default(),
         }

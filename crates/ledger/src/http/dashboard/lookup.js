@@ -134,9 +134,10 @@ function describeDelegation(context, delegation) {
   ]);
 }
 
-function describeLock({ delegation, held_reason: reason, held_by: holder }) {
+function describeLock({ delegation, held_reason: reason, held_by: heldBy, resumableNumber }) {
   if (delegation !== null) return createDelegationLink(delegation);
-  return reason === "resumable"
+  const holder = reason === "resumable" ? heldBy : resumableNumber;
+  return holder !== undefined
     ? ["none, but ", createDelegationLink(holder), " may resume"]
     : "none";
 }
@@ -210,20 +211,33 @@ function describeLockEnd(context, delegation) {
     : ` was revoked, and locks this record until it ends, which is ${end} at the latest.`;
 }
 
-async function lookUpRecord(context, { record: key }) {
+/** Returns null for `not_found`. */
+function fetchOptional(path, query) {
+  return fetchLocally(path, query).catch((error) => {
+    if (error.code !== "not_found") throw error;
+    return null;
+  });
+}
+
+/** With `omitsAbsent`, returns nothing for a key that has no value, credit or delegation. */
+async function lookUpRecord(context, { record: key }, omitsAbsent = false) {
   const { height, records } = await fetchLocally("records", { key });
-  const [{ delegation: number }] = records;
+  const [{ delegation: number, value, held_credit: heldCredit }] = records;
   const creditNote = await describeHold(context, records[0], height);
-  if (number === null)
-    return [
-      createRecordTable(records),
-      createElement(
-        "p",
-        {},
-        "No delegation locks this record. If a resumable match has it, a write abandons that match.",
-        creditNote,
-      ),
+  if (number === null) {
+    const holder = await fetchOptional("holding-delegation", { key, min_height: height });
+    if (omitsAbsent && value === null && !heldCredit && !holder) return [];
+    const warning = holder?.resumable && [
+      " The match ",
+      createLink({ delegation: holder.number }, createKey(holder.name)),
+      " may resume with it, and a write abandons that match.",
     ];
+    const record = warning ? { ...records[0], resumableNumber: holder.number } : records[0];
+    return [
+      createRecordTable([record]),
+      createElement("p", {}, "No delegation locks this record.", warning || false, creditNote),
+    ];
+  }
   const delegation = await fetchLocally(`delegations/${number}`);
   const explanation = [
     "The match ",
@@ -246,7 +260,7 @@ async function lookUpPrefix(_, query) {
   });
   return [
     createRecordTable(records, "No public record has this prefix."),
-    createNote("A listing omits private records."),
+    createNote("A listing omits private records. Open a record to see a match that may resume."),
     createPageLinks(query, hasMore && records.at(-1).key),
   ];
 }
@@ -257,19 +271,21 @@ async function lookUpNumber(context, { delegation: number }) {
 }
 
 /** Each principal has its own names, so a context's first search asks about all of them. */
-async function lookUpName(context, { name }) {
+async function listNamedDelegations(context, name) {
   const owners = context.nameOwners ?? context.principals.map(({ id }) => id);
-  const fetchDelegation = (owner) =>
-    fetchLocally("named-delegation", { owner, name }).catch((error) => {
-      if (error.code !== "not_found") throw error;
-      return [];
-    });
+  const fetchDelegation = async (owner) =>
+    (await fetchOptional("named-delegation", { owner, name })) ?? [];
   const found = [];
   for (let start = 0; start < owners.length; start += MAX_CONCURRENT_REQUESTS) {
     const batch = owners.slice(start, start + MAX_CONCURRENT_REQUESTS);
     found.push(...(await Promise.all(batch.map(fetchDelegation))).flat());
   }
   context.nameOwners = found.map(({ owner }) => owner);
+  return found;
+}
+
+async function lookUpName(context, { name }) {
+  const found = await listNamedDelegations(context, name);
   if (found.length === 0)
     return createNote(
       "No match has the name ",
@@ -308,7 +324,22 @@ async function lookUpOwner(context, query) {
   ];
 }
 
+/** Shows the record, the matches and the delegation that `text` names. */
+async function lookUpAnything(context, { search: text }) {
+  const found = await listNamedDelegations(context, text);
+  const numbered = /^\d{1,15}$/.test(text) && (await fetchOptional(`delegations/${text}`));
+  if (numbered && found.every(({ number }) => number !== numbered.number)) found.push(numbered);
+  const results = [
+    ...(await lookUpRecord(context, { record: text }, true)),
+    ...found.map((delegation) => describeDelegation(context, delegation)),
+  ];
+  return results.length > 0
+    ? results
+    : createNote("No record, match name or delegation number is ", createKey(text), ".");
+}
+
 const LOOKUPS = new Map([
+  ["search", lookUpAnything],
   ["record", lookUpRecord],
   ["prefix", lookUpPrefix],
   ["name", lookUpName],

@@ -92,13 +92,15 @@ export function renderChain(chain) {
   renderBlocks(blocks, parameters);
 }
 
+const listLabels = ({ region, zone }) => [region, zone].filter(Boolean);
+
 export function renderExecutors({ leases, parameters }) {
   const filter = findElement("executor-filter").value.trim();
   const getRank = (lease) =>
     lease.isLate ? 0 : lease.isServing && lease.utilization <= MAX_UTILIZATION ? 2 : 1;
   const collator = new Intl.Collator("en", { numeric: true });
   const shown = leases
-    .filter((lease) => lease.executor.includes(filter) || lease.region?.includes(filter))
+    .filter((lease) => [lease.executor, ...listLabels(lease)].some((text) => text.includes(filter)))
     .sort(
       (left, right) =>
         getRank(left) - getRank(right) || collator.compare(left.executor, right.executor),
@@ -112,7 +114,7 @@ export function renderExecutors({ leases, parameters }) {
   };
   const createRow = (lease) => [
     lease.id,
-    [lease.executor, lease.region !== null && createElement("small", {}, ` ${lease.region}`)],
+    [lease.executor, listLabels(lease).map((label) => createElement("small", {}, ` ${label}`))],
     describeState(lease),
     `${formatCount(lease.delegation_count)} of ${formatCount(lease.capacity)}`,
     formatCount(lease.standbyCount),
@@ -130,7 +132,7 @@ export function renderExecutors({ leases, parameters }) {
     "Lease margin",
   ];
   const emptyText =
-    leases.length > 0 ? "No executor has such a name or region." : "No executor has a lease.";
+    leases.length > 0 ? "No executor has such a name, region or zone." : "No executor has a lease.";
   updateElement("executors", createShortTable(headings, shown, createRow, emptyText));
 }
 
