@@ -13,7 +13,9 @@ const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
 /// The client must have reached the ledger throughout this much of the silence. Otherwise the
 /// client itself was cut off, and its executor connection gets time to recover.
 const MIN_LEDGER_CONTACT: Duration = Duration::from_millis(1200);
-const MAX_LEDGER_ANSWER_AGE: Duration = Duration::from_secs(2);
+/// A longer interval between two answers may be an outage of the client's own link. The first one
+/// postpones the report by as much. Later ones do not, because a slow link delays every answer.
+const MAX_LEDGER_ANSWER_INTERVAL: Duration = Duration::from_secs(2);
 /// How long placement avoids a lease that was unreachable.
 const AVOIDANCE_TIME: Duration = Duration::from_secs(60);
 
@@ -31,6 +33,7 @@ struct Silence {
     first_height: Height,
     first_answer_time: Time,
     last_answer_time: Time,
+    postponed_until: Option<Time>,
 }
 
 pub(crate) struct Lease {
@@ -133,9 +136,16 @@ impl Lease {
             None => self.reachability = Reachability::Ended,
         }
         if self.is_silent(now) {
-            let first =
-                Silence { first_height: height, first_answer_time: now, last_answer_time: now };
-            self.silence.get_or_insert(first).last_answer_time = now;
+            let silence = self.silence.get_or_insert(Silence {
+                first_height: height,
+                first_answer_time: now,
+                last_answer_time: now,
+                postponed_until: None,
+            });
+            if now - silence.last_answer_time > MAX_LEDGER_ANSWER_INTERVAL {
+                silence.postponed_until.get_or_insert(now + MAX_LEDGER_ANSWER_INTERVAL);
+            }
+            silence.last_answer_time = now;
         }
         std::mem::take(&mut self.waiting)
     }
@@ -148,12 +158,11 @@ impl Lease {
     /// Returns false if nothing needs the lease any more.
     pub(super) fn handle_tick(&mut self, now: Time) -> bool {
         let is_silent = self.is_silent(now);
-        self.silence.take_if(|silence| {
-            !is_silent || now - silence.last_answer_time > MAX_LEDGER_ANSWER_AGE
-        });
+        self.silence.take_if(|_| !is_silent);
         let is_unreachable = now - self.service_time >= UNREACHABLE_DELAY
             && self.silence.as_ref().is_some_and(|silence| {
                 self.renewal_height > silence.first_height
+                    && silence.postponed_until.is_none_or(|time| now >= time)
                     && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
             });
         if self.reachability != Reachability::Ended {

@@ -13,7 +13,7 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     Answer, ChainId, CommittedState, Consistency, DelegationInfo, Height, LeaseId, LeaseInfo,
-    NodeIndex, NodeRole, NodeStatus, Parameters, Query, Sequence, SignedTransaction, SigningKey,
+    NodeIndex, NodeRole, NodeStatus, Parameters, Query, Receipt, Sequence, SignedTransaction, SigningKey,
     StateHash, Time,
 };
 
@@ -39,6 +39,11 @@ pub struct Fixture {
     pub renewal_height: Option<Height>,
     pub parameters: Parameters,
     pub silent_nodes: BTreeSet<NodeIndex>,
+    /// The time for which the nodes hold each query.
+    pub answer_delay: Duration,
+    query_times: BTreeMap<RequestId, Time>,
+    /// That of every transaction.
+    pub receipt: Option<Receipt>,
     /// No connection to the executor delivers anything, in either direction.
     pub is_executor_silent: bool,
     /// The same, for single connections.
@@ -95,6 +100,9 @@ impl Fixture {
             renewal_height: None,
             parameters: Parameters::default(),
             silent_nodes: BTreeSet::new(),
+            answer_delay: Duration::ZERO,
+            query_times: BTreeMap::new(),
+            receipt: None,
             is_executor_silent: false,
             silent_connections: BTreeSet::new(),
             drops_requests: false,
@@ -230,7 +238,10 @@ impl Fixture {
             }
             let height = self.get_height();
             let is_due = |(_, node, request): &mut (_, NodeIndex, LedgerRequest)| {
-                !self.silent_nodes.contains(node)
+                let is_delayed = matches!(request, LedgerRequest::Query { id: id @ 1.., .. }
+                    if self.now < *self.query_times.entry(*id).or_insert(self.now) + self.answer_delay);
+                !is_delayed
+                    && !self.silent_nodes.contains(node)
                     && !matches!(request, LedgerRequest::Query { consistency: Consistency::MinHeight(min), .. } if *min > height)
             };
             let due: Vec<_> = self.requests.extract_if(.., is_due).collect();
@@ -379,7 +390,7 @@ impl Fixture {
                 Answer::Checkpoint(self.has_checkpoints.then_some(checkpoint))
             }
             Query::Records(_) => Answer::Records(Default::default()),
-            Query::Receipt(_) => Answer::Receipt(None),
+            Query::Receipt(_) => Answer::Receipt(self.receipt.clone()),
             Query::Parameters => Answer::Parameters(self.parameters),
             query => panic!("unexpected query {query:?}"),
         }

@@ -154,6 +154,28 @@ fn reports_only_a_silent_executor_that_renews_while_the_client_is_running() {
 }
 
 #[test]
+fn reports_a_silent_executor_although_every_ledger_answer_is_late() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    (fixture.is_executor_silent, fixture.answer_delay) = (true, Duration::from_millis(2500));
+    fixture.advance_time(Duration::from_secs(12));
+    assert_eq!(take_bodies(&mut fixture).first(), Some(&create_report([1])));
+}
+
+#[test]
+fn postpones_its_report_after_an_outage_of_its_own_link() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    fixture.is_executor_silent = true;
+    fixture.advance_time(Duration::from_millis(1500));
+    fixture.answer_delay = Duration::from_secs(60);
+    fixture.advance_time(Duration::from_secs(3));
+    fixture.answer_delay = Duration::ZERO;
+    fixture.advance_time(Duration::from_millis(1900));
+    assert_eq!(take_bodies(&mut fixture), []);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}
+
+#[test]
 fn reports_an_executor_that_accepts_connections_but_receives_no_request() {
     let (mut fixture, _) = open_handles(1, 0, false);
     fixture.advance_time(Duration::from_secs(2));
