@@ -54,9 +54,9 @@ pub enum Event {
     Replayed { first: TransactionNumber, last: TransactionNumber, delegation: DelegationNumber },
     /// A transaction of any writer, for a subscribed handle. See [`State::apply_update`].
     Update(Update),
-    /// Updates were dropped because the event stream was full. A read gives the current state.
-    /// Directly after `Ended`, the handle had no connection at the end and may have missed the last
-    /// updates, which the ledger's records have.
+    /// The subscriber has missed updates. If it had no connection, the next event is an `Opened` or a
+    /// `RolledBack` whose state includes them. If the event stream was full, a read gives the current
+    /// state. Directly after `Ended`, it may have missed the last ones, which the ledger's records have.
     UpdatesDropped,
     /// The answer to a read of the applied state.
     Snapshot(Arc<State>),

@@ -84,7 +84,7 @@ impl Handle {
                 return output.push_back(create_failure(number, number, &error));
             }
             client::Event::RolledBack { first, last, rollback } => {
-                self.state = Some(Arc::new(rollback.state.clone()));
+                (self.state, self.needs_read) = (Some(Arc::new(rollback.state.clone())), false);
                 let notice = map! { type: "rolled_back", state: rollback.state };
                 if first <= last {
                     output.push_back(create_failure(first, last, &Error::RolledBack(rollback)));
@@ -98,7 +98,14 @@ impl Handle {
                 map! { type: "failed_over", previous_executor, executor }
             }
             client::Event::Opened(state) => {
-                map! { type: "opened", state: &*self.state.insert(state) }
+                let state = &*self.state.insert(state);
+                let notice = map! { type: "opened", state };
+                if !std::mem::take(&mut self.needs_read) {
+                    notice
+                } else {
+                    output.push_back(Event::with_value(EventKind::Notice, id, notice));
+                    map! { type: "state_replaced", state }
+                }
             }
             client::Event::Snapshot(state) if self.state.is_none() => {
                 map! { type: "state_replaced", state: &*self.state.insert(state) }

@@ -312,7 +312,10 @@ impl Session {
             let (id, event) = self.untranslated_events.pop_front()?;
             let Some(handle) = self.handles.get_mut(&id) else { continue };
             handle.translate_event(id, event, &mut self.translated_events);
-            if let Some(delegation) = handle.take_read_request() {
+            // The handle's next event may have a state, which saves the read.
+            if self.untranslated_events.front().is_none_or(|(next_id, _)| *next_id != id)
+                && let Some(delegation) = handle.take_read_request()
+            {
                 // The handle gets the state as an event. The read outlives its future, which would
                 // keep a released handle's slot.
                 delegation.read().now_or_never();

@@ -32,6 +32,7 @@ const RARE_PATHS: &[&str] = &[
     "client.revoke_completed",
     "client.rolled_back",
     "client.update",
+    "client.updates_dropped",
     "client.watch_block",
     "client.watch_ended",
     "client.write_outcome_unknown",

@@ -111,6 +111,8 @@ pub struct Writer {
     pub observed_sequence: u64,
     /// The handle's last event was `Ended`.
     pub has_just_ended: bool,
+    /// Its last event was an `UpdatesDropped` that only a lost connection justifies.
+    pub expects_state: bool,
     pub is_closed: bool,
 }
 

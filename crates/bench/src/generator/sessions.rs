@@ -290,6 +290,11 @@ impl Generator<'_> {
         let is_ending = game.ended_at.is_some();
         let follows_end =
             std::mem::replace(&mut writer.has_just_ended, matches!(event, client::Event::Ended(_)));
+        if std::mem::take(&mut writer.expects_state)
+            && !matches!(event, client::Event::Opened(_) | client::Event::RolledBack { .. })
+        {
+            self.output.statistics.add_failure("a connected subscriber's updates were dropped");
+        }
         match event {
             client::Event::Applied {
                 first,
@@ -396,9 +401,7 @@ impl Generator<'_> {
             // It follows the end of a delegation that the subscriber had no connection to.
             client::Event::UpdatesDropped if follows_end && self.run.plan.scenario.has_faults() => {
             }
-            client::Event::UpdatesDropped => {
-                self.output.statistics.add_failure("a subscriber's updates were dropped")
-            }
+            client::Event::UpdatesDropped => writer.expects_state = true,
             client::Event::Standby(standby) if writer_index == 0 => {
                 self.set_standby(id, standby.map(Into::into));
                 self.interrupt_if_faulted(id);

@@ -13,6 +13,7 @@ use super::channel::{Channel, OpenChannel};
 use super::outcomes::Recovery;
 use super::reads::Reader;
 use super::slot::EpochRelation;
+use super::subscription::SubscriberPosition;
 use super::{Admission, Handle, Phase, Startup};
 use crate::backoff::add_jitter;
 use crate::core::Context;
@@ -165,6 +166,9 @@ impl Handle {
         let addition_count = state.key_table.get_addition_count();
         channel.announce_replay(context, &self.outcomes.pipeline, addition_count);
         self.report_failover(&mut context.environment);
+        self.outcomes.report_skipped_updates(&mut context.environment, &state);
+        self.outcomes.subscriber =
+            self.options.is_subscribed.then(|| SubscriberPosition::from_state(&state));
         self.outcomes.emit_event(&mut context.environment, Event::Opened(Arc::new(state)));
         self.set_standby(context, standby);
         self.reads.repeat_all();
@@ -262,6 +266,9 @@ impl Handle {
             original_keys: keys.get_original_keys().clone(),
             operations,
         };
+        if let Some(position) = &mut self.outcomes.subscriber {
+            position.record_update(&update);
+        }
         self.outcomes.emit_event(&mut context.environment, Event::Update(update));
     }
 

@@ -23,6 +23,7 @@ mod reads;
 mod requests;
 mod slot;
 mod status;
+mod subscription;
 
 use std::sync::Arc;
 

@@ -10,6 +10,7 @@ use leasehold_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::pipeline::Pipeline;
+use super::subscription::SubscriberPosition;
 use crate::environment::Environment;
 use crate::{CallResult, Committed, Error, Event, HandleId, Rollback, State};
 
@@ -56,6 +57,8 @@ pub(super) struct Outcomes {
     pub recovery: Recovery,
     pub replay_base: ReplayBase,
     last_ended: DelegationNumber,
+    /// `None` until a subscribed handle has opened.
+    pub subscriber: Option<SubscriberPosition>,
 }
 
 impl Outcomes {
@@ -71,6 +74,7 @@ impl Outcomes {
             recovery: Recovery::None,
             replay_base: ReplayBase::Unknown(DelegationNumber(0)),
             last_ended: DelegationNumber(0),
+            subscriber: None,
         }
     }
 
@@ -81,6 +85,14 @@ impl Outcomes {
 
     pub fn emit_event(&self, environment: &mut Environment, event: Event) {
         environment.events.push((self.handle, event));
+    }
+
+    /// Precedes each event that replaces a subscriber's state with `state`.
+    pub fn report_skipped_updates(&mut self, environment: &mut Environment, state: &State) {
+        if self.subscriber.is_some_and(|position| position.is_behind(state)) {
+            self.emit_event(environment, Event::UpdatesDropped);
+        }
+        self.subscriber = self.subscriber.map(|_| SubscriberPosition::from_state(state));
     }
 
     pub fn is_committed(&self, sequence: Sequence) -> bool {
@@ -269,6 +281,7 @@ impl Outcomes {
     }
 
     pub fn report_rollback(&mut self, environment: &mut Environment, state: State) {
+        self.report_skipped_updates(environment, &state);
         let (first, last) = self.pipeline.roll_back();
         self.replay_base = ReplayBase::Unknown(self.delegation);
         (self.recovery, self.seen_sequence) = (Recovery::None, state.sequence);

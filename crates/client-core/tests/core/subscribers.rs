@@ -1,20 +1,25 @@
-//! What a subscriber is told at the end of its delegation.
+//! What a subscriber is told about the updates that it misses.
 
 use leasehold_client_core::{Credential, Event, HandleOptions, Target};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{CloseReason, ExecutorResponse};
-use leasehold_protocol::{Continuation, End, EndReason, Sequence};
+use leasehold_protocol::{Continuation, End, EndReason, Origin, Sequence};
 
 use crate::fixture::Fixture;
 use crate::steps::*;
 
-/// Ends the delegation at `sequence`. Returns whether the subscriber is told of dropped updates.
-fn end_subscription(sequence: Sequence, is_connected: bool) -> bool {
+fn open_subscriber() -> Fixture {
     let mut fixture = Fixture::new();
     let target = Target::Exact(create_delegation(&mut fixture, 1, 1).number);
     let options = HandleOptions { slot: None, is_subscribed: true, ..HandleOptions::default() };
     fixture.core.open_handle(fixture.now, target, Credential::Owner(fixture.key.clone()), options);
     grant_opens(&mut fixture, Sequence(0));
+    fixture
+}
+
+/// Ends the delegation at `sequence`. Returns whether the subscriber is told of dropped updates.
+fn end_subscription(sequence: Sequence, is_connected: bool) -> bool {
+    let mut fixture = open_subscriber();
     let (height, continuation) = (fixture.get_height(), Continuation::Resumable);
     let end = End { height, is_reverted: false, reason: EndReason::Revoked, continuation };
     let info = fixture.delegations.get_mut(&1).unwrap();
@@ -38,4 +43,57 @@ fn announces_the_updates_that_a_subscriber_missed_at_the_end() {
     // An addition of keys has no sequence.
     assert!(end_subscription(Sequence(0), false));
     assert!(!end_subscription(Sequence(0), true));
+}
+
+/// Returns a subscriber that has received the update at sequence 1.
+fn open_updated_subscriber() -> Fixture {
+    let (mut fixture, origin) = (open_subscriber(), Origin::Timer { tick: 0 });
+    let update = ExecutorResponse::Update { channel: 0, sequence: Sequence(1), origin, writes: &[] };
+    fixture.send_from_executor(update);
+    take_state_events(&mut fixture);
+    fixture
+}
+
+fn take_state_events(fixture: &mut Fixture) -> Vec<&'static str> {
+    let get_name = |(_, event)| match event {
+        Event::UpdatesDropped => Some("updates_dropped"),
+        Event::Opened(_) => Some("opened"),
+        Event::RolledBack { .. } => Some("rolled_back"),
+        _ => None,
+    };
+    fixture.core.drain_events().filter_map(get_name).collect()
+}
+
+#[test]
+fn announces_the_updates_that_a_subscriber_missed_before_it_reopened() {
+    for (sequence, addition_count, has_gap) in [(1, 0, false), (2, 0, true), (1, 1, true)] {
+        for is_moved in [false, true] {
+            let mut fixture = open_updated_subscriber();
+            if is_moved {
+                let continuation = Continuation::Successor(create_delegation(&mut fixture, 2, 2));
+                let (height, reason) = (fixture.get_height(), EndReason::Moved);
+                let info = fixture.delegations.get_mut(&1).unwrap();
+                info.committed_sequence = Sequence(sequence);
+                info.end = Some(End { height, is_reverted: false, reason, continuation });
+            }
+            fixture.disconnect_executor();
+            fixture.advance_time(2 * BLOCK_TIME);
+            fixture.addition_count = addition_count;
+            grant_opens(&mut fixture, Sequence(sequence));
+            let expected = &["updates_dropped", "opened"][usize::from(!has_gap)..];
+            assert_eq!(take_state_events(&mut fixture), expected, "{sequence}, {is_moved}");
+        }
+    }
+}
+
+#[test]
+fn announces_the_committed_updates_that_a_subscriber_missed_before_a_rollback() {
+    for committed_sequence in 0..3 {
+        let mut fixture = open_updated_subscriber();
+        fixture.delegations.get_mut(&1).unwrap().committed_sequence = Sequence(committed_sequence);
+        revert_delegations(&mut fixture, Continuation::Resumable);
+        fixture.advance_time(2 * BLOCK_TIME);
+        let expected = &["updates_dropped", "rolled_back"][usize::from(committed_sequence < 2)..];
+        assert_eq!(take_state_events(&mut fixture), expected, "{committed_sequence}");
+    }
 }

@@ -1,7 +1,6 @@
 //! The checks of P1 on the events of a handle.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use leasehold_client_core::HandleId;
 use leasehold_client_core::{ConnectionState, Error, Event, Rollback, State, TransactionNumber};
@@ -30,6 +29,21 @@ impl Handle {
             }
         }
         transfers
+    }
+
+    /// A state that replaces a subscriber's has no update that it missed, unless it was just told so.
+    fn replace_state(&mut self, state: &State, has_announced_gap: bool) {
+        if let Some(copy) = &self.state {
+            let has_gap = copy.sequence < state.sequence
+                || copy.key_table.get_addition_count() < state.key_table.get_addition_count();
+            assert!(
+                has_announced_gap || !has_gap,
+                "subscription: the state skips from sequence {} to {} without `UpdatesDropped`",
+                copy.sequence,
+                state.sequence
+            );
+        }
+        self.state = self.is_subscribed.then(|| state.clone());
     }
 
     fn check_rollback(&self, context: &Context, rollback: &Rollback, lost: &[TransferId]) {
@@ -78,13 +92,15 @@ impl Workload {
         if let (Event::Opened(state) | Event::Snapshot(state), true) = (&event, handle.is_owner) {
             context.checker.check_snapshot(state);
         }
+        let has_announced_gap =
+            std::mem::replace(&mut handle.has_announced_gap, matches!(event, Event::UpdatesDropped));
         let counter = match event {
             Event::Opened(state) => {
                 assert!(has_snapshot(frame, &state), "snapshots: the SDK alters one on an open");
                 if handle.is_writer {
                     context.checker.record_writer(self.process, id, state.delegation);
                 }
-                handle.state = handle.is_subscribed.then(|| Arc::unwrap_or_clone(state));
+                handle.replace_state(&state, has_announced_gap);
                 handle.has_opened = true;
                 "client.opened"
             }
@@ -120,6 +136,7 @@ impl Workload {
             Event::RolledBack { first, last, rollback } => {
                 let lost = handle.resolve_transactions(context, first..=last, false);
                 handle.check_rollback(context, &rollback, &lost);
+                handle.replace_state(&rollback.state, has_announced_gap);
                 if rollback.state.delegation == rollback.delegation {
                     "client.rolled_back"
                 } else {
@@ -165,7 +182,8 @@ impl Workload {
             Event::Connection(_) => "client.connection_state",
             Event::FailedOver { .. } => "client.failed_over",
             Event::Standby(_) => "client.standby_changed",
-            Event::Started(_) | Event::UpdatesDropped | Event::Replied { .. } => return,
+            Event::UpdatesDropped => "client.updates_dropped",
+            Event::Started(_) | Event::Replied { .. } => return,
         };
         context.increment_counter(counter);
     }

@@ -52,6 +52,8 @@ pub struct Handle {
     is_subscribed: bool,
     /// The applied state, as the last snapshot and the updates since give it.
     state: Option<State>,
+    /// The previous event was `UpdatesDropped`.
+    has_announced_gap: bool,
     pending: BTreeMap<TransactionNumber, PendingTransaction>,
     committed: Vec<TransferId>,
 }
@@ -120,6 +122,7 @@ impl Workload {
             is_detached: false,
             is_subscribed: options.is_subscribed,
             state: None,
+            has_announced_gap: false,
             pending: BTreeMap::new(),
             committed: Vec::new(),
         };
