@@ -204,12 +204,7 @@ impl Batches {
     }
 
     /// See [`Core::expire_delegate`](crate::Core::expire_delegate).
-    pub fn expire_delegate(
-        &mut self,
-        environment: &mut Environment,
-        ledger: &mut Ledger,
-        handle: HandleId,
-    ) -> Option<RequestId> {
+    pub fn expire_delegate(&mut self, ledger: &mut Ledger, handle: HandleId) -> Option<Error> {
         self.delegates.remove_request(handle);
         for (&id, purpose) in &self.purposes {
             if matches!(purpose, Purpose::Resume(_, members) if members.iter().any(|it| it.0 == handle))
@@ -222,19 +217,9 @@ impl Batches {
             requests.iter_mut().find(|it| it.member.0 == handle)?.is_withdrawn = true;
             Some((id, requests))
         })?;
-        if requests.iter().all(|request| request.is_withdrawn) {
-            ledger.expire_submission(environment, id);
-        } else {
-            // The others are repeated alone once the batch is known to have had no effect.
-            ledger.withdraw_submission(id);
-        }
-        // A batch's receipt would also confirm a request that failed in it.
-        if requests.len() > 1 {
-            return None;
-        }
-        self.purposes.remove(&id);
-        self.delegates.forget_request();
-        Some(id)
+        // The others are repeated alone once the batch is known to have had no effect. Its receipt
+        // would also confirm a request that failed in it.
+        ledger.withdraw_submission(id).filter(|_| requests.len() == 1)
     }
 
     /// Stops sending the transaction with the request of `kind` for `member`. The other members repeat

@@ -11,11 +11,12 @@ use leasehold_protocol::{
 };
 use slotmap::SlotMap;
 
-use crate::batches::Batches;
+use crate::batches::{Batches, Purpose};
 use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::handle::Handle;
 use crate::ledger::Ledger;
+use crate::orphans::Orphans;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
     ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Started, State, Target,
@@ -77,6 +78,7 @@ pub struct Core {
     pub(crate) handles: SlotMap<HandleId, Handle>,
     /// The handles that have timers. A healthy one has none, and costs nothing per tick.
     unsettled: SortedMap<HandleId, ()>,
+    orphans: Orphans,
     replies: VecDeque<(RequestId, Result<Reply>)>,
     next_tick: Time,
 }
@@ -94,6 +96,7 @@ impl Core {
             context,
             handles: SlotMap::default(),
             unsettled: SortedMap::default(),
+            orphans: Orphans::default(),
             replies: VecDeque::new(),
             next_tick: now + TICK_INTERVAL,
         }
@@ -128,6 +131,10 @@ impl Core {
                 if core.handles[id].is_downloading(&core.context) {
                     core.handles[id].extend_timeouts(elapsed);
                 }
+            }
+            if core.orphans.start_due_polls(&mut core.context) {
+                let origins = core.handles.values().filter_map(Handle::get_opened_origin);
+                origins.for_each(|origin| core.orphans.claim_lineage(origin));
             }
             let Context { environment, ledger, executors, batches } = &mut core.context;
             ledger.handle_tick(environment, elapsed);
@@ -214,11 +221,10 @@ impl Core {
     }
 
     /// Stops sending the resumes and the request for a new delegation of released handle `id`. If the
-    /// latter was submitted alone, returns the ID under which [`poll_reply`](Self::poll_reply) has the
-    /// error of its timeout.
-    pub fn expire_delegate(&mut self, now: Time, id: HandleId) -> Option<RequestId> {
+    /// latter was submitted alone and is unanswered, returns the error that names its transaction.
+    pub fn expire_delegate(&mut self, now: Time, id: HandleId) -> Option<Error> {
         self.run_at(now, |Self { context, .. }| {
-            context.batches.expire_delegate(&mut context.environment, &mut context.ledger, id)
+            context.batches.expire_delegate(&mut context.ledger, id)
         })
     }
 
@@ -254,9 +260,18 @@ impl Core {
         })
     }
 
+    /// Precedes the release of a handle that no caller has received. If it has created a delegation
+    /// that nobody opens, the core later returns that one's records and fees.
+    pub fn disown_handle(&mut self, id: HandleId) {
+        if let Some((key, number)) = self.handles.get_mut(id).and_then(Handle::disown) {
+            self.orphans.add_delegation(self.context.environment.now, key, number);
+        }
+    }
+
     /// Releases the handle's slot and frees the handle. It reports nothing more.
     pub fn release_handle(&mut self, id: HandleId) {
         if let Some(mut handle) = self.handles.remove(id) {
+            handle.get_opened_origin().inspect(|&origin| self.orphans.claim_lineage(origin));
             handle.release_channel(&mut self.context);
             self.unsettled.remove(&id);
         }
@@ -447,11 +462,17 @@ impl Core {
     fn route_replies(&mut self) {
         let context = &mut self.context;
         while let Some((request, reply)) = context.ledger.poll_reply(&mut context.environment) {
-            let Context { environment, executors, batches, .. } = context;
-            let Some(purpose) = batches.take_purpose(request) else {
-                self.replies.push_back((request, reply));
+            let Some(purpose) = context.batches.take_purpose(request) else {
+                if !self.orphans.handle_reply(context, request, &reply) {
+                    self.replies.push_back((request, reply));
+                }
                 continue;
             };
+            let Context { environment, executors, batches, .. } = context;
+            if let Purpose::Delegate(_, requests) = &purpose {
+                let has_caller = |id| self.handles.contains_key(id);
+                self.orphans.observe_creation(environment.now, requests, &reply, has_caller);
+            }
             let responses = batches.handle_reply(environment, executors, purpose, reply);
             for ((id, number), response) in responses {
                 if let Some(handle) = self.handles.get_mut(id) {

@@ -33,6 +33,8 @@ pub(crate) struct DelegateRequest {
     pub queued_at: Time,
     /// Its caller has stopped waiting, so it is not repeated.
     pub is_withdrawn: bool,
+    /// `HandleOptions::revokes_automatically`.
+    pub may_report: bool,
 }
 
 impl DelegateRequest {
@@ -86,11 +88,6 @@ impl DelegateQueue {
             self.unanswered_count -= requests.extract_if(.., |it| it.member.0 == handle).count();
         }
         self.transactions.retain(|requests| !requests.is_empty());
-    }
-
-    /// Forgets a submitted request whose reply goes elsewhere.
-    pub fn forget_request(&mut self) {
-        self.unanswered_count -= 1;
     }
 
     /// A request that failed in a batch, or whose batch was refused, is repeated alone. So it never

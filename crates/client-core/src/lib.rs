@@ -17,6 +17,7 @@ mod input;
 mod ledger;
 mod network;
 mod options;
+mod orphans;
 mod owner_tokens;
 mod sorted_map;
 mod state;

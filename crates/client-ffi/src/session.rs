@@ -159,7 +159,11 @@ impl Session {
 
     /// Cancels call `id`, and frees the handle or the stream that it created.
     pub fn release(&mut self, id: u64) {
-        self.handles.remove(&id);
+        if let Some(delegation) = self.handles.remove(&id).and_then(|handle| handle.delegation)
+            && self.results.iter().chain(&self.events).any(|result| result.id == id)
+        {
+            delegation.disown();
+        }
         self.streams.remove(&id);
         self.unread_items.remove(&id);
         self.requeue_item(id);

@@ -69,6 +69,7 @@ impl Handle {
         };
         let deadline = context.environment.now + self.options.get_open_timeout();
         self.startup = Startup::Pending { deadline, is_creator: Some(is_creator) };
+        self.created = is_creator.then_some(assignment.number);
         match is_creator {
             true => self.start_delegation(context, assignment),
             false => self.start_locating(assignment.number, false),

@@ -69,6 +69,7 @@ impl Handle {
             started: None,
             opened: None,
             has_all_updates: false,
+            created: None,
             private_prefixes: Default::default(),
             closed_slots: 0,
             connection_state: ConnectionState::Connected,
@@ -92,6 +93,7 @@ impl Handle {
                     options,
                     queued_at,
                     is_withdrawn: false,
+                    may_report: handle.options.revokes_automatically,
                 };
                 context.batches.delegates.push_request(request);
             }

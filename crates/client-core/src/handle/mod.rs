@@ -122,6 +122,8 @@ pub(crate) struct Handle {
     opened: Option<Arc<Started>>,
     /// The executor has announced the delegation's end on an open channel, after every update.
     has_all_updates: bool,
+    /// The delegation that its `Delegate` transaction has created.
+    created: Option<DelegationNumber>,
     private_prefixes: KeyList,
     /// Those of the last poll, with a bit for each slot.
     pub closed_slots: u64,
@@ -274,6 +276,18 @@ impl Handle {
 
     pub fn get_started(&self) -> Option<Arc<Started>> {
         self.started.clone()
+    }
+
+    /// Returns the origin of the lineage, once the handle has opened it.
+    pub fn get_opened_origin(&self) -> Option<DelegationNumber> {
+        self.opened.as_ref().map(|opened| opened.assignment.origin)
+    }
+
+    /// Notes that no caller receives the handle. Returns the delegation that this orphans.
+    pub fn disown(&mut self) -> Option<(&Arc<SigningKey>, DelegationNumber)> {
+        self.opened = None;
+        let created = self.created.take().filter(|_| self.options.revokes_automatically);
+        self.credential.get_owner_key().zip(created)
     }
 
     pub fn get_key_table(&self) -> Option<(&KeyTable, &KeyList)> {

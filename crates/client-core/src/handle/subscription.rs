@@ -24,7 +24,6 @@ impl SubscriberPosition {
 
     /// Whether `state` includes an update that the subscriber has not received.
     pub fn is_behind(self, state: &State) -> bool {
-        self.sequence < state.sequence
-            || self.addition_count < state.key_table.get_addition_count()
+        self.sequence < state.sequence || self.addition_count < state.key_table.get_addition_count()
     }
 }

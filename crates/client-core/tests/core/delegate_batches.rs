@@ -111,14 +111,13 @@ fn sends_an_expired_request_only_in_a_batch_for_which_another_handle_waits() {
     let handles = request_delegations(&mut fixture, 76);
     let submissions = Vec::from_iter(fixture.submissions.drain(..));
     let expired_indexes = [0, 64, 65, 66, 67, 68, 69, 74];
-    let requests = expired_indexes.map(|index| {
+    let errors = expired_indexes.map(|index| {
         fixture.core.release_handle(handles[index]);
         fixture.core.expire_delegate(fixture.now, handles[index])
     });
-    let (request, reply) = fixture.core.poll_reply().unwrap();
-    assert_eq!(Vec::from_iter(requests.into_iter().flatten()), [request]);
+    let errors = Vec::from_iter(errors.into_iter().flatten());
     assert!(
-        matches!(reply, Err(OutcomeUnknown { transaction, .. }) if transaction == submissions[0].signed.id)
+        matches!(errors[..], [OutcomeUnknown { transaction, .. }] if transaction == submissions[0].signed.id)
     );
 
     // A refusal makes the members of a batch repeat their requests alone.

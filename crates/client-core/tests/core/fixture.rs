@@ -13,8 +13,8 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     Answer, ChainId, CommittedState, Consistency, DelegationInfo, Height, LeaseId, LeaseInfo,
-    NodeIndex, NodeRole, NodeStatus, Parameters, Query, Receipt, Sequence, SignedTransaction, SigningKey,
-    StateHash, Time,
+    NodeIndex, NodeRole, NodeStatus, Parameters, Query, Receipt, Sequence, SignedTransaction,
+    SigningKey, StateHash, Time,
 };
 
 const CHAIN_ID: ChainId = ChainId([1; 8]);

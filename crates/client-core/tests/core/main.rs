@@ -6,6 +6,7 @@ mod failover;
 mod fixture;
 mod handles;
 mod holds;
+mod orphans;
 mod reachability;
 mod reconnects;
 mod recovery;

@@ -48,7 +48,8 @@ fn announces_the_updates_that_a_subscriber_missed_at_the_end() {
 /// Returns a subscriber that has received the update at sequence 1.
 fn open_updated_subscriber() -> Fixture {
     let (mut fixture, origin) = (open_subscriber(), Origin::Timer { tick: 0 });
-    let update = ExecutorResponse::Update { channel: 0, sequence: Sequence(1), origin, writes: &[] };
+    let update =
+        ExecutorResponse::Update { channel: 0, sequence: Sequence(1), origin, writes: &[] };
     fixture.send_from_executor(update);
     take_state_events(&mut fixture);
     fixture

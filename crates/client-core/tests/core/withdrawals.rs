@@ -170,7 +170,7 @@ fn stops_the_resume_of_a_handle_whose_open_timed_out_and_repeats_the_others() {
         revert_delegations(&mut fixture, Continuation::Resumable);
         let sent = fixture.submissions.pop_front().unwrap();
         fixture.core.release_handle(handles[0]);
-        assert_eq!(fixture.core.expire_delegate(fixture.now, handles[0]), None);
+        assert!(fixture.core.expire_delegate(fixture.now, handles[0]).is_none());
         fixture.core.handle_disconnect(fixture.now, sent.connection, "reset".to_owned());
         fixture.advance_time(SETTLING_TIME);
         let numbers = take_bodies(&mut fixture).into_iter().flat_map(|body| match body {

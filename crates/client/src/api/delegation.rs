@@ -49,7 +49,7 @@ struct Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.client.driver.release_handle(self.id);
+        self.client.driver.release_handle(self.id, self.origin.is_some());
         self.origin
             .into_iter()
             .for_each(|it| self.client.driver.lock_readable_checks().remove_handle(it));
@@ -269,6 +269,12 @@ impl Delegation {
     #[doc(hidden)]
     pub fn withdraw_request(&self, kind: CallKind) -> Option<Error> {
         self.driver.update_core(|core, _| core.withdraw_request(self.id, kind))
+    }
+
+    /// For the C ABI, which drops a handle whose result the application has not received.
+    #[doc(hidden)]
+    pub fn disown(self) {
+        self.driver.update_core(|core, _| core.disown_handle(self.id));
     }
 
     /// Waits for the handle's last event, and returns its reason.

@@ -191,9 +191,9 @@ impl Driver {
             // The submission of a `delegate` belongs to the handle that its future has released.
             if let Some(&handle) =
                 earlier_handles.iter().find(|&&it| !shared.waiters.contains_key(it))
-                && let Some(id) = shared.core.expire_delegate(now, handle)
+                && let Some(error) = shared.core.expire_delegate(now, handle)
             {
-                shared.requests.insert(id, sender);
+                drop(sender.send(Err(error)));
             } else if let Some(id) = dropped_id
                 && let Some(previous) = shared.requests.get_mut(&id)
             {
@@ -258,9 +258,12 @@ impl Driver {
         })
     }
 
-    pub fn release_handle(&self, id: HandleId) {
+    pub fn release_handle(&self, id: HandleId, is_delivered: bool) {
         // A poisoned lock must not turn one panic into an abort while handles are dropped.
         if let Ok(mut shared) = self.shared.lock() {
+            if !is_delivered {
+                shared.core.disown_handle(id);
+            }
             shared.core.release_handle(id);
             shared.waiters.remove(id);
             shared.perform_actions();

@@ -92,8 +92,10 @@ impl Workload {
         if let (Event::Opened(state) | Event::Snapshot(state), true) = (&event, handle.is_owner) {
             context.checker.check_snapshot(state);
         }
-        let has_announced_gap =
-            std::mem::replace(&mut handle.has_announced_gap, matches!(event, Event::UpdatesDropped));
+        let has_announced_gap = std::mem::replace(
+            &mut handle.has_announced_gap,
+            matches!(event, Event::UpdatesDropped),
+        );
         let counter = match event {
             Event::Opened(state) => {
                 assert!(has_snapshot(frame, &state), "snapshots: the SDK alters one on an open");
@@ -153,7 +155,9 @@ impl Workload {
             Event::Closed(reason) => {
                 let numbers: Vec<_> = handle.pending.keys().collect();
                 assert!(numbers.is_empty(), "P1: transactions {numbers:?} never get an outcome");
-                self.handles.remove(&id);
+                if self.handles.remove(&id).is_some_and(|handle| !handle.has_opened) {
+                    self.core.disown_handle(id);
+                }
                 self.core.release_handle(id);
                 context.checker.revokes.remove_writer(self.process, id);
                 match *reason {

@@ -1,0 +1,208 @@
+//! Returns the records and the fees of an orphan: a delegation that this client created for a call
+//! that was cancelled or failed, so that no caller has its handle.
+//!
+//! Another process may have repeated the call, and play the match. So the client only reports an
+//! orphan as unreachable, and its executor revokes it if it hears no writer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_protocol::wire::RequestId;
+use leasehold_protocol::{
+    Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, Height, Query, Receipt,
+    SigningKey, Time, TransactionId, UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
+};
+
+use crate::core::Context;
+use crate::delegate_queue::DelegateRequest;
+use crate::{Error, HandleId, ReadOptions, Reply, RequestOptions, Result, SortedMap};
+
+/// The time in which the caller can repeat its call, and get the same delegation.
+const REPETITION_TIME: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A delegation that outlasts these reports has a writer. One with a standby moves after the first.
+const MAX_REPORT_COUNT: u8 = 4;
+
+#[derive(Clone, Copy)]
+enum Subject {
+    /// The request at `index` of a transaction whose outcome is unknown.
+    Request { transaction: TransactionId, valid_until_height: Height, index: usize },
+    /// The latest known delegation of the lineage.
+    Delegation(DelegationNumber),
+}
+
+struct Orphan {
+    key: Arc<SigningKey>,
+    subject: Subject,
+    /// The query or the transaction that is in flight.
+    request: Option<RequestId>,
+    poll_at: Time,
+    report_at: Time,
+    report_count: u8,
+}
+
+#[derive(Default)]
+pub(crate) struct Orphans {
+    orphans: Vec<Orphan>,
+    /// The lineages that a caller has obtained since `orphans` was last empty.
+    claimed_origins: SortedMap<DelegationNumber, ()>,
+}
+
+/// Returns the delegation that the request at `index` of a transaction with `effect` has created.
+fn find_created(effect: &Effect, index: usize) -> Option<DelegationNumber> {
+    let (assignment, is_new) = match effect {
+        &Effect::Delegated { assignment, is_new } => (assignment, is_new),
+        Effect::DelegatedBatch(results) => (*results.get(index)?)?,
+        _ => return None,
+    };
+    is_new.then_some(assignment.number)
+}
+
+impl Orphans {
+    pub fn is_empty(&self) -> bool {
+        self.orphans.is_empty()
+    }
+
+    pub fn add_delegation(&mut self, now: Time, key: &Arc<SigningKey>, number: DelegationNumber) {
+        self.add_subject(now, key, Subject::Delegation(number));
+    }
+
+    fn add_subject(&mut self, now: Time, key: &Arc<SigningKey>, subject: Subject) {
+        let (key, poll_at) = (key.clone(), now + REPETITION_TIME);
+        let report_at = poll_at;
+        self.orphans.push(Orphan {
+            key,
+            subject,
+            request: None,
+            poll_at,
+            report_at,
+            report_count: 0,
+        });
+    }
+
+    /// Takes the `reply` to the transaction with `requests`. `has_caller` is false for a released handle.
+    pub fn observe_creation(
+        &mut self,
+        now: Time,
+        requests: &[DelegateRequest],
+        reply: &Result<Reply>,
+        has_caller: impl Fn(HandleId) -> bool,
+    ) {
+        for (index, request) in
+            requests.iter().enumerate().filter(|(_, request)| request.may_report)
+        {
+            let subject = match reply {
+                Ok(Reply::Submitted(submitted)) if !has_caller(request.member.0) => {
+                    find_created(&submitted.effect, index).map(Subject::Delegation)
+                }
+                &Err(Error::OutcomeUnknown { transaction, valid_until_height }) => {
+                    Some(Subject::Request { transaction, valid_until_height, index })
+                }
+                _ => None,
+            };
+            subject.inspect(|&subject| self.add_subject(now, &request.key, subject));
+        }
+    }
+
+    pub fn claim_lineage(&mut self, origin: DelegationNumber) {
+        if !self.is_empty() {
+            self.claimed_origins.insert(origin, ());
+        }
+    }
+
+    /// Returns whether it has started a query.
+    pub fn start_due_polls(&mut self, context: &mut Context) -> bool {
+        let (Context { environment, ledger, .. }, mut has_polled) = (context, false);
+        for orphan in &mut self.orphans {
+            if orphan.request.is_none() && environment.now >= orphan.poll_at {
+                let query = match orphan.subject {
+                    Subject::Request { transaction, .. } => Query::Receipt(transaction),
+                    Subject::Delegation(number) => {
+                        Query::Delegations { numbers: vec![number], with_keys: false }
+                    }
+                };
+                let (read, options) = (ReadOptions::default(), RequestOptions::default());
+                orphan.request = Some(ledger.start_query(environment, query, None, read, options));
+                has_polled = true;
+            }
+        }
+        has_polled
+    }
+
+    /// Returns false if `request` is not one of an orphan.
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        reply: &Result<Reply>,
+    ) -> bool {
+        if let Ok(Reply::Submitted(submitted)) = reply
+            && let Effect::Delegated { assignment, .. } = submitted.effect
+        {
+            self.claim_lineage(assignment.origin);
+        }
+        let Some(index) = self.orphans.iter().position(|orphan| orphan.request == Some(request))
+        else {
+            return false;
+        };
+        let orphan = &mut self.orphans[index];
+        (orphan.request, orphan.poll_at) = (None, context.environment.now + POLL_INTERVAL);
+        let is_pending = match reply {
+            Ok(Reply::Answer(height, Answer::Receipt(receipt))) => {
+                orphan.handle_receipt(*height, receipt.as_ref())
+            }
+            Ok(Reply::Answer(_, Answer::Delegations(infos))) => {
+                matches!(&infos[..], [Some(info)]
+                    if self.claimed_origins.get(&info.assignment.origin).is_none()
+                        && orphan.handle_info(context, info))
+            }
+            Err(Error::Refused(leasehold_protocol::Error::Unauthorized(_))) => false,
+            _ => true,
+        };
+        if !is_pending {
+            self.orphans.swap_remove(index);
+        }
+        if self.is_empty() {
+            self.claimed_origins = SortedMap::default();
+        }
+        true
+    }
+}
+
+// Both methods return whether the orphan needs another poll.
+impl Orphan {
+    fn handle_receipt(&mut self, height: Height, receipt: Option<&Receipt>) -> bool {
+        let Subject::Request { valid_until_height, index, .. } = self.subject else { return false };
+        let Some(receipt) = receipt else { return height < valid_until_height };
+        let created = receipt.result.as_ref().ok().and_then(|effect| find_created(effect, index));
+        created.inspect(|&number| self.subject = Subject::Delegation(number)).is_some()
+    }
+
+    fn handle_info(&mut self, context: &mut Context, info: &DelegationInfo) -> bool {
+        let (Context { environment, ledger, .. }, numbers) =
+            (context, vec![info.assignment.number]);
+        let (now, is_revoked) = (environment.now, info.revoke_height.is_some());
+        let body = match info.end.as_ref().map(|end| &end.continuation) {
+            _ if info.slots.iter().any(|slot| slot.count > 0) => return false,
+            _ if info.is_reserved => return true,
+            None if is_revoked || now < self.report_at => return true,
+            None if self.report_count < MAX_REPORT_COUNT => {
+                self.report_count += 1;
+                self.report_at = now + UNREACHABLE_REPORT_INTERVAL;
+                Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
+            }
+            Some(Continuation::Successor(successor)) => {
+                (self.subject, self.report_at) = (Subject::Delegation(successor.number), now);
+                return true;
+            }
+            // After any other end, a repetition of the call can still resume the match.
+            Some(Continuation::Resumable) if is_revoked && self.report_count > 0 => {
+                Body::Close(numbers)
+            }
+            _ => return false,
+        };
+        let (key, options) = (self.key.clone(), RequestOptions::default());
+        self.request = Some(ledger.start_submission(environment, key, body, options));
+        true
+    }
+}
