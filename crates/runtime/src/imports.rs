@@ -18,6 +18,8 @@ type Caller<'a> = wasmtime::Caller<'a, HostState>;
 
 #[derive(Default)]
 pub(crate) struct HostState {
+    /// The epoch in which the running call began.
+    pub start_epoch: u32,
     /// `None` while the start function runs, which has no delegation.
     pub memory: Option<Memory>,
     pub keys: Option<KeyList>,

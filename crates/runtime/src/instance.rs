@@ -16,7 +16,7 @@ use crate::imports::HostState;
 use crate::reset::{
     Baseline, find_written_range, mark_range, take_frame_range, take_marked_ranges,
 };
-use crate::time_limit::{MAX_CALL_EPOCHS, start_epochs};
+use crate::time_limit::{get_epoch, handle_epoch, start_epochs};
 use crate::traps::{TrapContext, describe_trap};
 use crate::write_set::encode_transaction;
 use crate::{Call, Cause, CompileError, CompiledModule, MemoryProtection, Output};
@@ -52,6 +52,7 @@ impl Program {
         let mut store = Store::new(linker.engine(), HostState::default());
         if compiled.options.has_time_limit {
             start_epochs(linker.engine())?;
+            store.epoch_deadline_callback(|store| Ok(handle_epoch(store.data().start_epoch)));
         }
         // `START_FUEL` bounds the start function.
         store.set_epoch_deadline(u32::MAX.into());
@@ -103,7 +104,8 @@ impl Program {
         let frame = write_frame(&mut memory[HEADER_BYTES..], call);
         host.record_count = call.records.len();
         host.keys = self.reads_keys.then(|| call.keys.get_keys().clone());
-        self.store.set_epoch_deadline(MAX_CALL_EPOCHS.into());
+        host.start_epoch = get_epoch();
+        self.store.set_epoch_deadline(1);
         let status = self.entry_point.call(&mut self.store, FRAME_START as u32);
 
         let (memory, HostState { effects, .. }) = self.memory.data_and_store_mut(&mut self.store);

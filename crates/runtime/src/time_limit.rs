@@ -1,10 +1,12 @@
 //! Bounds the time of a call whose fuel does not: a load that misses every cache costs one unit.
 
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use leasehold_protocol::limits::DEFAULT_FUEL;
-use wasmtime::Engine;
+use wasmtime::{Engine, UpdateDeadline};
 
 use crate::CompileError;
 
@@ -13,23 +15,51 @@ pub const MAX_UNTIMED_FUEL: u32 = DEFAULT_FUEL;
 /// Less than the pause that an executor's lease survives.
 pub(crate) const MAX_CALL_TIME: Duration = Duration::from_secs(2);
 /// A pause of the whole process counts as one epoch.
-pub(crate) const MAX_CALL_EPOCHS: u32 = 20;
+const MAX_CALL_EPOCHS: u32 = 20;
 
-/// Starts the thread that advances the epoch of `engine`, unless it has one.
-pub(crate) fn start_epochs(engine: &Engine) -> Result<(), CompileError> {
-    static ENGINES: Mutex<Vec<Engine>> = Mutex::new(Vec::new());
-    let mut engines = ENGINES.lock().unwrap_or_else(PoisonError::into_inner);
-    if engines.iter().any(|other| Engine::same(other, engine)) {
-        return Ok(());
+static ENGINES: Mutex<Vec<Engine>> = Mutex::new(Vec::new());
+/// Advances with the epochs of `ENGINES`, which wasmtime does not expose.
+static EPOCH: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    static EPOCH_HANDLER: Cell<fn()> = const { Cell::new(|| {}) };
+}
+
+/// Has the time-limited calls of this thread run `handler` every 100 ms.
+pub fn set_epoch_handler(handler: fn()) {
+    EPOCH_HANDLER.set(handler);
+}
+
+pub(crate) fn get_epoch() -> u32 {
+    EPOCH.load(Ordering::Relaxed)
+}
+
+/// Runs in each epoch of a call that began in `start_epoch`.
+pub(crate) fn handle_epoch(start_epoch: u32) -> UpdateDeadline {
+    if get_epoch().wrapping_sub(start_epoch) >= MAX_CALL_EPOCHS {
+        return UpdateDeadline::Interrupt;
     }
-    let ticking = engine.clone();
-    let thread = std::thread::Builder::new().name("program-epochs".to_owned()).spawn(move || {
-        loop {
-            std::thread::sleep(MAX_CALL_TIME / MAX_CALL_EPOCHS);
-            ticking.increment_epoch();
-        }
-    });
-    thread.map_err(|error| CompileError::Host(format!("cannot start a thread: {error}")))?;
-    engines.push(engine.clone());
+    EPOCH_HANDLER.get()();
+    UpdateDeadline::Continue(1)
+}
+
+/// Has one thread advance the epoch of `engine` from now on.
+pub(crate) fn start_epochs(engine: &Engine) -> Result<(), CompileError> {
+    let lock_engines = || ENGINES.lock().unwrap_or_else(PoisonError::into_inner);
+    let mut engines = lock_engines();
+    if engines.is_empty() {
+        let thread =
+            std::thread::Builder::new().name("program-epochs".to_owned()).spawn(move || {
+                loop {
+                    std::thread::sleep(MAX_CALL_TIME / MAX_CALL_EPOCHS);
+                    EPOCH.fetch_add(1, Ordering::Relaxed);
+                    lock_engines().iter().for_each(Engine::increment_epoch);
+                }
+            });
+        thread.map_err(|error| CompileError::Host(format!("cannot start a thread: {error}")))?;
+    }
+    if !engines.iter().any(|other| Engine::same(other, engine)) {
+        engines.push(engine.clone());
+    }
     Ok(())
 }

@@ -29,6 +29,18 @@ impl Engine {
         (BATCH_INTERVAL_PER_MEMBER * member_count as u32).min(MAX_BATCH_INTERVAL)
     }
 
+    /// Whether a call may outlast the timeouts of the streams. The driver then sends an empty payload
+    /// every 100 ms of it, on each stream and on each of `iterate_replica_connections`.
+    #[inline]
+    pub fn may_run_long_call(&self) -> bool {
+        self.programs.has_time_limited_match()
+    }
+
+    /// Yields the connections on which primaries send their streams here.
+    pub fn iterate_replica_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.standby.replicas.iterate_connections().filter(|&id| self.is_stream(id))
+    }
+
     pub fn poll_stream_action(&mut self) -> Option<StreamAction> {
         self.standby.groups.poll_action()
     }

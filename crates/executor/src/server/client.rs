@@ -16,6 +16,7 @@ use leasehold_protocol::{ChainId, Error, Time};
 use mio::net::TcpStream;
 use rustix::io::Errno;
 
+use super::busy_notices::StreamOutput;
 use super::codec::Codec;
 use super::congestion::CongestionMeter;
 use super::write_thread::{MAX_WRITE_BYTES, WriteThread};
@@ -117,6 +118,16 @@ impl Client {
 
     pub fn has_unsent_output(&self) -> bool {
         !self.unsent.is_empty() || self.writer != Writer::EventLoop
+    }
+
+    /// Returns `None` while earlier output is unsent.
+    pub fn lend_output(&mut self, index: usize) -> Option<StreamOutput> {
+        (!self.has_unsent_output())
+            .then(|| StreamOutput::take_from(index, &self.socket, &mut self.codec))
+    }
+
+    pub fn restore_output(&mut self, output: StreamOutput) {
+        (self.codec, self.unsent) = (output.codec, output.unsent);
     }
 
     pub fn borrow_socket(&self) -> std::os::fd::BorrowedFd<'_> {

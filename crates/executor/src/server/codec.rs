@@ -22,8 +22,10 @@ const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 4 * 1024;
 
+#[derive(Default)]
 enum Framing {
     /// The first bytes have not decided between the other two.
+    #[default]
     Unknown,
     LengthPrefixed,
     WebSocket(MessageDecoder),
@@ -31,6 +33,7 @@ enum Framing {
     Closed,
 }
 
+#[derive(Default)]
 pub(super) struct Codec {
     tls: Option<Box<Connection>>,
     framing: Framing,
@@ -189,6 +192,15 @@ impl Codec {
                 Ok(&plaintext[length..])
             }
             Err(error) => Err(Error::Malformed(format!("the WebSocket upgrade failed: {error}"))),
+        }
+    }
+
+    /// Only a standby stream has empty payloads, and it uses no WebSocket.
+    pub fn encode_empty_payload(&mut self, output: &mut Vec<u8>) {
+        if matches!(self.framing, Framing::LengthPrefixed) {
+            let start = output.len();
+            append_frame(output, |_| {});
+            encrypt_suffix(&mut self.tls, output, start);
         }
     }
 

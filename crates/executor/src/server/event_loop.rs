@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc;
 
 use super::Event;
+use super::busy_notices;
 use super::client::{Client, Context};
 use super::codec::Codec;
 use super::compiler::Compiler;
@@ -150,6 +151,7 @@ impl EventLoop {
         mut lease_file: Option<&mut LeaseFile>,
     ) -> io::Result<()> {
         self.context.engine.set_utilization_clock(read_clock);
+        leasehold_runtime::set_epoch_handler(busy_notices::send_notices);
         let mut events = Events::with_capacity(MAX_EVENTS);
         while !self.context.engine.is_drained() {
             if self.signal_counts.iter().any(|&count| count > 1) {
@@ -318,20 +320,45 @@ impl EventLoop {
             return;
         }
         let is_stream = client.get_connection().is_some_and(|id| self.context.engine.is_stream(id));
-        for _ in 0..if is_stream { STREAM_READS_PER_TURN } else { 1 } {
-            if client.read_input(&mut self.context).is_err() {
-                return self.remove_client(index);
+        let mut result = Ok(());
+        if is_stream {
+            for _ in 0..STREAM_READS_PER_TURN {
+                if result.is_ok() && client.can_read(&self.context.engine) {
+                    result = client.read_input(&mut self.context);
+                }
             }
-            if !client.can_read(&self.context.engine) {
-                break;
-            }
+        } else {
+            self.run_with_notices(|this| {
+                result = this.clients[index].read_input(&mut this.context)
+            });
         }
-        if let Some(id) = client.get_connection() {
+        if result.is_err() {
+            return self.remove_client(index);
+        }
+        if let Some(id) = self.clients[index].get_connection() {
             self.connection_clients.resize(self.connection_clients.len().max(id + 1), 0);
             self.connection_clients[id] = index;
         }
-        self.write_or_share(index, shares_write);
+        // A stream whose socket is with the write thread could get no busy notice.
+        self.write_or_share(index, shares_write && !is_stream);
         self.write_responses();
+    }
+
+    /// Runs `work`, which may call programs, and which uses no stream's socket.
+    #[inline]
+    fn run_with_notices(&mut self, work: impl FnOnce(&mut Self)) {
+        if !self.context.engine.may_run_long_call() {
+            return work(self);
+        }
+        let mut outputs: Vec<_> = self.streams.lend_outputs().collect();
+        let stream_count = outputs.len();
+        for id in self.context.engine.iterate_replica_connections() {
+            let index = self.connection_clients[id];
+            outputs.extend(self.clients[index].lend_output(index));
+        }
+        let mut outputs = busy_notices::lend_outputs(outputs, || work(self)).into_iter();
+        outputs.by_ref().take(stream_count).for_each(|output| self.streams.restore_output(output));
+        outputs.for_each(|output| self.clients[output.index].restore_output(output));
     }
 
     fn write_responses(&mut self) {
@@ -399,7 +426,7 @@ impl EventLoop {
         self.datagrams.receive_probes(&mut self.context.engine, self.context.now);
         if self.context.now >= self.context.engine.get_deadline() {
             self.context.now = read_clock();
-            self.context.engine.run_tasks(self.context.now);
+            self.run_with_notices(|this| this.context.engine.run_tasks(this.context.now));
             self.context.engine_time += read_clock() - self.context.now;
         }
         self.streams.flush_streams(&mut self.context);

@@ -4,6 +4,7 @@
 //! moves bytes to and from the voters, and serves HTTP and signals. It decides nothing, so a stuck
 //! event loop renews no lease.
 
+mod busy_notices;
 mod client;
 mod codec;
 mod compiler;

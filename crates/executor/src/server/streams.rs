@@ -17,6 +17,7 @@ use mio::{Interest, Registry, Token};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
+use super::busy_notices::StreamOutput;
 use super::client::{Context, write_bytes};
 use super::codec::Codec;
 use super::{Event, EventSender};
@@ -26,7 +27,7 @@ use crate::engine::{StreamAction, StreamId};
 const FIRST_TOKEN: usize = usize::MAX / 2;
 
 struct Connection {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     codec: Codec,
     host: ServerName<'static>,
     /// Set once the peer has also proved to be `host`. Until then its other payloads are ignored.
@@ -93,6 +94,30 @@ impl Streams {
         });
     }
 
+    /// Leaves out the streams that have unsent output, or no handshake yet.
+    pub fn lend_outputs(&mut self) -> impl Iterator<Item = StreamOutput> {
+        self.streams.iter_mut().filter_map(|(&id, stream)| match stream {
+            Stream::Connected(connection)
+                if connection.has_hello && connection.unsent.is_empty() =>
+            {
+                Some(StreamOutput::take_from(
+                    id as usize,
+                    &connection.socket,
+                    &mut connection.codec,
+                ))
+            }
+            _ => None,
+        })
+    }
+
+    pub fn restore_output(&mut self, output: StreamOutput) {
+        if let Some(Stream::Connected(connection)) =
+            self.streams.get_mut(&(output.index as StreamId))
+        {
+            (connection.codec, connection.unsent) = (output.codec, output.unsent);
+        }
+    }
+
     fn start_connecting(&mut self, id: StreamId, address: String) {
         let (source, sender, target) = (self.source, self.sender.clone(), address.clone());
         let connector = self.connector.clone();
@@ -127,6 +152,7 @@ impl Streams {
             let (hello, mut unsent) =
                 (Hello { chain_id: context.chain_id, nonce: [0; 16] }, Vec::new());
             codec.encode_payload(&mut unsent, |payload| payload.extend(hello.encode()));
+            let socket = Arc::new(socket);
             let connection = Connection { socket, codec, host, has_hello: false, unsent };
             self.streams.insert(id, Stream::Connected(Box::new(connection)));
             Ok(())
@@ -160,7 +186,7 @@ impl Connection {
     ) -> io::Result<()> {
         let Context { engine, chain_id, read_buffer, now, .. } = context;
         loop {
-            let length = match self.socket.read(read_buffer) {
+            let length = match self.socket.as_ref().read(read_buffer) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
                 result => result?,

@@ -176,6 +176,21 @@ impl Cluster {
         }
     }
 
+    /// Sends what the driver of `executor` does during a long call.
+    pub fn send_busy_notices(&mut self, executor: usize) {
+        let connections =
+            Vec::from_iter(self.executors[executor].engine.iterate_replica_connections());
+        for link in &self.links {
+            if link.primary == executor {
+                let Fixture { engine, now, .. } = &mut self.executors[link.standby];
+                engine.handle_client_payload(link.connection, &[], Duration::ZERO, *now);
+            } else if link.standby == executor && connections.contains(&link.connection) {
+                let Fixture { engine, now, .. } = &mut self.executors[link.primary];
+                engine.handle_stream_payload(link.id, &[], *now);
+            }
+        }
+    }
+
     pub fn reset_streams(&mut self) {
         self.close_links(|_| true);
     }

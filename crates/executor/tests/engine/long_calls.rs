@@ -1,4 +1,4 @@
-//! The pause after a long call, and the programs of other owners.
+//! What a long call means for the programs of other owners, and for standbys.
 
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use leasehold_protocol::*;
 use crate::client::*;
 use crate::fixture::*;
 use crate::programs::*;
+use crate::standby::{PRIMARY, STANDBY, start_match};
 
 /// An endless call uses `MAX_FUEL`, which counts as this long.
 const LONG_CALL: Duration = Duration::from_millis(100);
@@ -79,4 +80,25 @@ fn stops_all_owners_after_two_consecutive_long_calls() {
     assert!(is_refused(&mut fixture, &mut quiet));
     fixture.advance_time(PAUSE);
     assert!(!is_refused(&mut fixture, &mut quiet));
+}
+
+/// The call exceeds its time limit of 2 s by an epoch.
+#[test]
+fn keeps_both_executors_of_a_group_while_one_sends_busy_notices() {
+    for (executor, sends_notices) in
+        [(PRIMARY, true), (STANDBY, true), (PRIMARY, false), (STANDBY, false)]
+    {
+        let (mut cluster, assignment, _) = start_match(2);
+        let group = cluster.get_group(assignment);
+        cluster.executors[executor].is_paused = true;
+        for step in 1..=420 {
+            cluster.run_step(step);
+            if sends_notices && step % 20 == 0 {
+                cluster.send_busy_notices(executor);
+            }
+        }
+        cluster.executors[executor].is_paused = false;
+        cluster.run_blocks(3);
+        assert_eq!(cluster.get_group(assignment) == group, sends_notices, "executor {executor}");
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! The primary connects to the standby's client port, and sends `ExecutorRequest::OpenStream`.
 //! Once that is accepted, its payloads concatenate to the stream: one frame per [`StreamRecord`].
-//! A position is an offset into those bytes.
+//! A position is an offset into those bytes. An empty payload, in either direction, is a busy notice:
+//! its sender is alive, and in a long call of a program.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

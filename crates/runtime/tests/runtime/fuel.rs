@@ -1,5 +1,7 @@
 //! Fuzzes the metering: it must count what wasmtime's own does on the original module.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use leasehold_protocol::Sequence;
 use leasehold_protocol::limits::DEFAULT_FUEL;
 use leasehold_runtime::{Call, Cause, CodeOptions, CompiledModule, MemoryProtection, Program};
@@ -97,6 +99,9 @@ fn traps_a_call_that_exceeds_the_time_limit() {
         keys: &game.keys,
         records: &game.records,
     };
+    static EPOCH_COUNT: AtomicU32 = AtomicU32::new(0);
+    leasehold_runtime::set_epoch_handler(|| _ = EPOCH_COUNT.fetch_add(1, Ordering::Relaxed));
     assert_error(program.run_call(&call, &mut game.output), "took more than 2s");
+    assert!(EPOCH_COUNT.load(Ordering::Relaxed) > 1);
     game.send_input(program, &[0]).unwrap();
 }

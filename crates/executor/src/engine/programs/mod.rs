@@ -18,7 +18,7 @@ use std::time::Duration;
 use leasehold_machine::Submission;
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::{DelegationNumber, Error, Time};
-use leasehold_runtime::{Call, Cause, Output, derive_call_seed};
+use leasehold_runtime::{Call, Cause, MAX_UNTIMED_FUEL, Output, derive_call_seed};
 
 pub(super) use self::compilation::CodeKey;
 pub use self::compilation::{Compilation, CompilationJob};
@@ -63,6 +63,8 @@ pub(super) struct Programs {
     shares: Shares,
     /// By `DelegationIndex`.
     matches: Vec<Option<Match>>,
+    /// Counts the matches whose calls have a time limit.
+    time_limited_count: usize,
     output: Output,
     /// When checkpoints last got a slice of time.
     checkpoint_time: Time,
@@ -76,6 +78,7 @@ impl Programs {
             faults: FaultCounts::default(),
             shares: Shares::default(),
             matches: Vec::new(),
+            time_limited_count: 0,
             output: Output::default(),
             checkpoint_time: Time::ZERO,
         }
@@ -88,6 +91,7 @@ impl Programs {
         let Some(program) = terms.program else { return };
         let share = self.shares.find_or_insert(owner);
         self.shares.table[share].match_count += 1;
+        self.time_limited_count += usize::from(program.fuel_limit > MAX_UNTIMED_FUEL);
         self.matches.resize_with(self.matches.len().max(index + 1), || None);
         self.matches[index] = Some(Match {
             incarnation,
@@ -107,6 +111,7 @@ impl Programs {
 
     pub fn remove_match(&mut self, index: DelegationIndex) {
         let Some(removed) = self.matches.get_mut(index).and_then(Option::take) else { return };
+        self.time_limited_count -= usize::from(removed.fuel_limit > MAX_UNTIMED_FUEL);
         let share = &mut self.shares.table[removed.share];
         share.match_count -= 1;
         if share.timers.len() > 2 * share.match_count {
@@ -116,6 +121,11 @@ impl Programs {
                     .is_some_and(|it| it.incarnation == incarnation)
             });
         }
+    }
+
+    #[inline]
+    pub fn has_time_limited_match(&self) -> bool {
+        self.time_limited_count > 0
     }
 
     pub fn complete_block(&mut self, now: Time) {

@@ -230,6 +230,9 @@ impl Groups {
         id: StreamId,
         payload: &[u8],
     ) -> Option<(GroupId, Succession)> {
+        if payload.is_empty() {
+            self.find_stream(id)?.0.handle_busy_notice();
+        }
         let mut succession = None;
         for response in decode_messages(payload) {
             let (stream, group, gate) = self.find_stream(id)?;

@@ -89,6 +89,7 @@ impl Receiver {
         }
     }
 
+    /// An empty `payload` is a busy notice, and counts as input.
     pub fn handle_payload(
         &mut self,
         context: &mut StandbyContext<'_>,
@@ -96,6 +97,7 @@ impl Receiver {
         is_unavailable: bool,
     ) -> Result<(), Error> {
         match self.phase {
+            Phase::Reserved { .. } if payload.is_empty() => return Ok(()),
             Phase::Reserved { .. } => {
                 return Err(Error::Invalid("the stream precedes its switch".to_owned()));
             }

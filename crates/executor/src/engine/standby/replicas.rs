@@ -220,6 +220,7 @@ impl Replicas {
         let excess_groups = self.list_excess_groups(context);
         let result = match self.receivers.iter_mut().find(|it| it.1.connection == Some(connection))
         {
+            None if payload.is_empty() => Ok(()),
             None => Err(Error::Invalid("the stream has not been accepted".to_owned())),
             Some((group, receiver)) => {
                 let is_unavailable = context.is_draining || excess_groups.contains(group);
@@ -229,6 +230,10 @@ impl Replicas {
         if let Err(error) = result {
             context.channels.disconnect_client(context.delegations, connection, error);
         }
+    }
+
+    pub fn iterate_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.receivers.values().filter_map(|receiver| receiver.connection)
     }
 
     pub fn handle_closed(&mut self, connection: ConnectionId) {

@@ -19,6 +19,8 @@ use crate::engine::clients::stream_buffer::StreamId;
 const MAX_UNSENT_BYTES: usize = 64 * 1024 * 1024;
 /// A standby that lags this far counts as failed, although it makes progress.
 pub(super) const MAX_LAG_PERIODS: u32 = 80;
+/// The time between two busy notices.
+const BUSY_NOTICE_PERIODS: u32 = 4;
 /// A candidate that lags this far is not attached yet, because every output would wait as long.
 const MAX_ATTACH_LAG_PERIODS: u32 = 16;
 /// A commit does not wait for a receiver that is silent or lags for this long.
@@ -96,6 +98,8 @@ pub(super) struct Stream {
     /// The time from `OpenStream` to its acknowledgement.
     opening_periods: u32,
     pub monitor: PeerMonitor,
+    /// The part of the lag for which the receiver was in a long call.
+    busy_periods: u32,
     pub meter: FlowMeter,
     coalescer: Coalescer,
     /// The end of the last member that was copied.
@@ -117,6 +121,7 @@ impl Stream {
             setup_timeout_periods: SETUP_TIMEOUT_PERIODS,
             opening_periods: 0,
             monitor: PeerMonitor::default(),
+            busy_periods: 0,
             meter: FlowMeter::new(),
             coalescer: Coalescer::default(),
             copy_position: 0,
@@ -206,6 +211,14 @@ impl Stream {
         }
     }
 
+    /// The receiver runs a long call, which its time limit bounds.
+    pub fn handle_busy_notice(&mut self) {
+        if self.phase > Phase::Opening {
+            self.monitor.record_input(0, 0);
+            self.busy_periods = MAX_LAG_PERIODS.min(self.busy_periods + BUSY_NOTICE_PERIODS);
+        }
+    }
+
     /// Rounds down, since a period may end during the shortest round trip.
     pub fn get_round_trip_periods(&self) -> u32 {
         self.opening_periods.saturating_sub(1).min(self.meter.get_base_periods())
@@ -236,10 +249,12 @@ impl Stream {
             report_key,
         }));
         self.meter.count_period(buffer.get_position(), buffer.get_acknowledged(), is_silent);
+        self.busy_periods = self.busy_periods.min(self.meter.get_lag_periods());
+        let lag_periods = self.meter.get_lag_periods() - self.busy_periods;
         if !is_silent && self.phase == Phase::Synchronized {
-            self.monitor.record_delay(self.meter.get_lag_periods());
+            self.monitor.record_delay(lag_periods);
         }
-        if self.phase > Phase::Copying && self.meter.get_lag_periods() >= MAX_LAG_PERIODS {
+        if self.phase > Phase::Copying && lag_periods >= MAX_LAG_PERIODS {
             self.monitor.record_failure();
         }
         if buffer.count_unsent_bytes() > MAX_UNSENT_BYTES {
