@@ -1,6 +1,8 @@
 //! Decodes the bytes of a connection, and routes the messages. These methods of [`Core`] have their
 //! own file because they are the only ones that know the wire format.
 
+use std::time::Duration;
+
 use leasehold_protocol::wire::{ExecutorResponse, decode_messages};
 use leasehold_protocol::{Error, Time};
 use smallvec::SmallVec;
@@ -127,12 +129,18 @@ impl Core {
         let Some(link) = executors.links.get_mut(connection) else { return Ok(()) };
         let now = environment.now;
         let channel = match response {
-            ExecutorResponse::Heartbeat { lease, height, is_suspended, received_bytes } => {
+            ExecutorResponse::Heartbeat {
+                lease,
+                height,
+                is_suspended,
+                received_bytes,
+                idle_ms,
+            } => {
                 executors.observe_heartbeat(
                     environment,
                     connection,
                     (lease, is_suspended),
-                    received_bytes,
+                    (received_bytes, Duration::from_millis(idle_ms.into())),
                 );
                 ledger.nodes.raise_height(now, height);
                 return Ok(());

@@ -25,6 +25,12 @@ const MAX_DISCOUNTED_WAIT: Duration = Duration::from_secs(10);
 /// stall, an unanswered transaction counts as served only once this many heartbeats report new bytes.
 const MIN_PROGRESS_COUNT: u8 = 3;
 
+/// Requests are lost if the executor has received nothing for this much more than the client's longest
+/// recent interval between two requests, which is at least `PING_INTERVAL`.
+const MAX_EXCESS_IDLE_TIME: Duration = Duration::from_millis(1500);
+/// No heartbeat waits longer behind a download, so an older interval explains none.
+const INTERVAL_RETENTION: Duration = Duration::from_secs(30);
+
 /// Updated on each tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Condition {
@@ -87,6 +93,12 @@ pub(super) struct Health {
     progress_count: u8,
     /// A download counts as progress again from this time on.
     download_at: Time,
+    /// The first input after the last request.
+    request_time: Time,
+    /// The longest recent time without a request, and when it ended.
+    longest_interval: (Duration, Time),
+    /// The last heartbeat has shown that, so no download explains the missing confirmations.
+    has_lost_requests: bool,
     /// The last heartbeat's state and `received_bytes`.
     heartbeat: Option<(LeaseState, u64)>,
 }
@@ -101,6 +113,9 @@ impl Health {
             has_confirmation: false,
             progress_count: MIN_PROGRESS_COUNT,
             download_at: Time::ZERO,
+            request_time: now,
+            longest_interval: (PING_INTERVAL, now),
+            has_lost_requests: false,
             heartbeat: None,
         }
     }
@@ -138,6 +153,9 @@ impl Health {
 
     /// Large frames arrive slowly, and the confirmations wait behind them.
     pub fn observe_download(&mut self, now: Time) {
+        if self.has_lost_requests {
+            return;
+        }
         // One snapshot that arrives in two pieces shows nothing about the other direction.
         if now >= self.download_at {
             self.download_at = now + HEARTBEAT_INTERVAL;
@@ -147,9 +165,32 @@ impl Health {
     }
 
     pub fn observe_input(&mut self, now: Time) {
-        self.idle_since.get_or_insert(now);
+        self.record_interval(now);
+        if self.idle_since.is_none() {
+            (self.idle_since, self.request_time) = (Some(now), now);
+        }
         if self.get_lease_state() != Some(LeaseState::NotHeld) {
             self.input = Wait::new(now);
+        }
+    }
+
+    fn record_interval(&mut self, now: Time) {
+        let interval = PING_INTERVAL.max(now - self.request_time);
+        let (longest, end_time) = self.longest_interval;
+        if interval >= longest || now - end_time > INTERVAL_RETENTION {
+            self.longest_interval = (interval, now);
+        }
+    }
+
+    /// Takes the time for which a heartbeat says that the executor has had nothing to read. The
+    /// heartbeat may be old, and describe a time in which this client sent nothing.
+    pub fn observe_idle_time(&mut self, now: Time, idle_time: Duration) {
+        self.record_interval(now);
+        let had_lost_requests = self.has_lost_requests;
+        self.has_lost_requests = idle_time >= self.longest_interval.0 + MAX_EXCESS_IDLE_TIME;
+        if self.has_lost_requests && !had_lost_requests {
+            self.confirmation =
+                Some(Wait::new(now - measure_wait(self.confirmation, now).max(STALL_DELAY)));
         }
     }
 

@@ -251,11 +251,12 @@ impl Executors {
         environment: &mut Environment,
         connection: ConnectionId,
         (lease, is_suspended): (Option<LeaseId>, bool),
-        received_bytes: u64,
+        (received_bytes, idle_time): (u64, Duration),
     ) {
-        if let Some(link) = self.links.get_mut(connection)
-            && link.observe_heartbeat(&mut environment.network, lease, is_suspended, received_bytes)
-                != LeaseState::NotHeld
+        let Some(link) = self.links.get_mut(connection) else { return };
+        link.health.observe_idle_time(environment.now, idle_time);
+        if link.observe_heartbeat(&mut environment.network, lease, is_suspended, received_bytes)
+            != LeaseState::NotHeld
             && let Some(executor) = self.executors.get_mut(&link.lease)
         {
             executor.dialer.observe_heartbeat(environment.now, connection);

@@ -198,6 +198,7 @@ impl Fixture {
             height: self.get_height(),
             is_suspended: false,
             received_bytes: self.received_bytes.get(&connection).copied().unwrap_or(0),
+            idle_ms: 0,
         };
         if !self.is_silent(connection) && self.established.contains(&connection) {
             self.send_message(connection, &heartbeat);

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use leasehold_client_core::ConnectionState::{Connected, Reconnecting};
 use leasehold_client_core::{
-    ConnectionState, Credential, Event, HandleOptions, RequestOptions, Target, TransactionBuffer,
+    ConnectionId, ConnectionState, Credential, Event, HandleOptions, RequestOptions, Target,
+    TransactionBuffer,
 };
 use leasehold_protocol::wire::{
     ExecutorRequest, ExecutorResponse, Opened, Snapshot, Watermark, append_frame, append_value,
 };
 use leasehold_protocol::{
-    Body, Budget, ChainId, DelegationNumber, Height, KeyList, KeyTable, Sequence, UnreachableReport,
+    Body, Budget, ChainId, DelegationNumber, Height, KeyList, KeyTable, LeaseId, Sequence,
+    UnreachableReport,
 };
 
 use crate::fixture::Fixture;
@@ -380,6 +382,60 @@ fn reports_an_executor_that_receives_no_request_although_its_large_frames_arrive
         fixture.advance_time(Duration::from_millis(50));
     }
     assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}
+
+/// Delivers a heartbeat in a frame that takes 0.5 s. Returns the resulting connection states.
+fn download_heartbeat(
+    fixture: &mut Fixture,
+    connection: ConnectionId,
+    idle_ms: u32,
+) -> Vec<ConnectionState> {
+    let (lease, height) = (Some(LeaseId(1)), fixture.get_height());
+    let heartbeat = ExecutorResponse::Heartbeat {
+        lease,
+        height,
+        is_suspended: false,
+        received_bytes: 0,
+        idle_ms,
+    };
+    let watermark = Watermark { sequence: Sequence(0), height: Height(0), count: 0 };
+    let mut frame = Vec::new();
+    append_frame(&mut frame, |output| {
+        append_value(output, &heartbeat);
+        (0..400).for_each(|_| {
+            append_value(output, &ExecutorResponse::Committed { channel: 0, watermark })
+        });
+    });
+    for part in frame.chunks(frame.len().div_ceil(10)) {
+        fixture.core.handle_input(fixture.now, connection, part);
+        fixture.advance_time(Duration::from_millis(50));
+    }
+    take_connection_states(fixture)
+}
+
+#[test]
+fn reports_an_executor_that_receives_no_request_during_a_slow_download() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    let connection = fixture.executor.unwrap();
+    fixture.is_executor_silent = true;
+    let idle_times = (0..6500).step_by(500).map(|idle_ms| (idle_ms, idle_ms >= 2000));
+    let stall_times = idle_times.filter(|&(idle_ms, is_reported)| {
+        !download_heartbeat(&mut fixture, connection, idle_ms * u32::from(is_reported)).is_empty()
+    });
+    assert!(matches!(Vec::from_iter(stall_times)[..], [(2500..=3000, _)]));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+}
+
+/// The heartbeats from the time of the pause arrive after the client has pinged again.
+#[test]
+fn takes_no_idle_time_for_a_loss_that_its_own_pause_explains() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    let connection = fixture.executor.unwrap();
+    fixture.is_executor_silent = true;
+    fixture.now += Duration::from_secs(5);
+    for idle_ms in (2000..=6000).step_by(500).chain([0; 4]) {
+        assert_eq!(download_heartbeat(&mut fixture, connection, idle_ms), [], "{idle_ms} ms");
+    }
 }
 
 /// The connection of a detached handle stays open for 10 s, and keeps receiving heartbeats.

@@ -44,6 +44,7 @@ use rand::rngs::StdRng;
 use self::checkpoints::checkpointer::Checkpointer;
 pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
 use self::clients::channels::Channels;
+use self::clients::connection::Connection;
 pub use self::clients::connection::ConnectionId;
 use self::ledger::echoes::Echoes;
 use self::ledger::feed::Feed;
@@ -260,6 +261,20 @@ impl Engine {
         self.channels.connections[id].record_input(byte_count, now);
     }
 
+    /// Precedes `take_output`, whose heartbeat says for how long the socket has had nothing to read.
+    #[inline]
+    pub fn check_unread_input(
+        &mut self,
+        id: ConnectionId,
+        now: Time,
+        has_input: impl Fn() -> bool,
+    ) {
+        let connection = &mut self.channels.connections[id];
+        if connection.find_idle_time(now).is_some() && has_input() {
+            connection.input_time = now;
+        }
+    }
+
     /// Handles the requests of one frame. `now` must have been read after the frame was received:
     /// the self-fence depends on it. `queue_delay` is how long the frame waited to be read.
     pub fn handle_client_payload(
@@ -361,11 +376,12 @@ impl Engine {
     /// Appends the connection's pending messages, which form one payload, to `output`.
     /// A driver whose socket is full postpones this call, which applies backpressure.
     pub fn take_output(&mut self, id: ConnectionId, now: Time, output: &mut Vec<u8>) {
-        let create_heartbeat = |received_bytes| ExecutorResponse::Heartbeat {
+        let create_heartbeat = |connection: &Connection| ExecutorResponse::Heartbeat {
             lease: self.lease.get_id(),
             height: self.feed.get_height(),
             is_suspended: self.lease.is_suspended(now),
-            received_bytes,
+            received_bytes: connection.received_bytes,
+            idle_ms: connection.find_idle_time(now).map_or(0, |time| time.as_millis() as u32),
         };
         self.channels.connections.take_output(id, now, create_heartbeat, output);
     }

@@ -254,6 +254,8 @@ impl Client {
         }
         match self.phase {
             Phase::Open(id) => {
+                let has_input = || rustix::io::ioctl_fionread(&self.socket) != Ok(0);
+                engine.check_unread_input(id, *now, has_input);
                 write_buffer.clear();
                 self.codec
                     .encode_payload(write_buffer, |output| engine.take_output(id, *now, output));

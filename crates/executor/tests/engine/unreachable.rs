@@ -6,7 +6,7 @@ use leasehold_protocol::wire::Open;
 use leasehold_protocol::*;
 
 use crate::checkpoints::{create_value, get_end_reason};
-use crate::client::{create_open, encode_put};
+use crate::client::{Response, create_open, encode_put};
 use crate::cluster::Cluster;
 use crate::fixture::*;
 use crate::standby::PRIMARY;
@@ -232,4 +232,18 @@ fn range_revoke_keeps_a_delegation_whose_grant_is_still_loading() {
     assert!(silent.iter().all(|&it| fixture.get_info(it).revoke_height.is_some()));
     assert_eq!(fixture.get_info(loading).revoke_height, None);
     assert_eq!(fixture.revoke_costs.values().sum::<u32>(), 3);
+}
+
+#[test]
+fn tells_a_client_for_how_long_its_socket_has_had_nothing_to_read() {
+    let mut fixture = Fixture::new();
+    let connection = fixture.engine.open_connection(fixture.now);
+    for (has_input, expected_ms) in [(false, 0), (false, 2400), (false, 3600), (true, 0)] {
+        fixture.run_blocks(3);
+        fixture.engine.check_unread_input(connection, fixture.now, || has_input);
+        let messages = fixture.receive_messages(connection);
+        assert!(
+            matches!(messages[..], [Response::Heartbeat { idle_ms, .. }] if idle_ms == expected_ms)
+        );
+    }
 }

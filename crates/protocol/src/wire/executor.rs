@@ -2,6 +2,8 @@
 //!
 //! The executor answers a channel's requests in order. Operations are borrowed from the frame.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,9 @@ pub const MAX_AWAITED_GROUPS: usize = 64;
 /// While updates of this cost are unconsumed, a channel's next update waits on the executor, with
 /// all later messages of that channel. It bounds how long one channel can delay the others.
 pub const UPDATE_WINDOW: u32 = 128 * 1024;
+
+/// Above the interval between a client's pings.
+pub const MIN_REPORTED_IDLE_TIME: Duration = Duration::from_secs(2);
 
 /// Returns an update's share of [`UPDATE_WINDOW`]: its bytes, and a fixed part for handling it.
 #[inline]
@@ -205,6 +210,8 @@ pub enum ExecutorResponse<'a> {
         is_suspended: bool,
         /// The bytes that the executor has read from this socket, incomplete frames included.
         received_bytes: u64,
+        /// For how long the socket has had nothing to read, or 0 below `MIN_REPORTED_IDLE_TIME`.
+        idle_ms: u32,
     },
     /// The executor closes the connection after this message.
     Disconnect(Box<Error>),

@@ -1,13 +1,14 @@
 //! One client connection: its channels and its buffers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_machine::SlotPosition;
 use leasehold_protocol::Error;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::{
-    ChannelId, CloseReason, ExecutorResponse, append_value, get_update_cost,
+    ChannelId, CloseReason, ExecutorResponse, MIN_REPORTED_IDLE_TIME, append_value, get_update_cost,
 };
 use leasehold_protocol::{GroupId, Time};
 
@@ -149,12 +150,19 @@ pub(in crate::engine) struct OutputTiming {
 }
 
 impl Connection {
-    pub fn new(serial: u32) -> Self {
-        Self { serial, ..Self::default() }
+    pub fn new(serial: u32, now: Time) -> Self {
+        Self { serial, input_time: now, ..Self::default() }
     }
 
     pub fn has_had_channels(&self) -> bool {
         !self.channels.is_empty() || !self.deferred_opens.is_empty()
+    }
+
+    /// Returns the time since the last input, if that is long and no request waits.
+    #[inline]
+    pub fn find_idle_time(&self, now: Time) -> Option<Duration> {
+        Some(now - self.input_time)
+            .filter(|&time| time >= MIN_REPORTED_IDLE_TIME && self.backlog.is_empty())
     }
 
     #[inline]

@@ -77,7 +77,7 @@ pub(in crate::engine) struct Connections {
 impl Connections {
     pub fn insert(&mut self, now: Time) -> ConnectionId {
         self.last_serial = self.last_serial.wrapping_add(1);
-        let id = self.table.insert(Connection::new(self.last_serial));
+        let id = self.table.insert(Connection::new(self.last_serial, now));
         self.heartbeat_scan_at = self.heartbeat_scan_at.min(now + HEARTBEAT_SCAN_PERIOD);
         self.queue_output(id, Priority::Notice);
         id
@@ -254,14 +254,14 @@ impl Connections {
         &mut self,
         id: ConnectionId,
         now: Time,
-        create_heartbeat: impl FnOnce(u64) -> ExecutorResponse<'static>,
+        create_heartbeat: impl FnOnce(&Connection) -> ExecutorResponse<'static>,
         output: &mut Vec<u8>,
     ) {
         let connection = &mut self.table[id];
         if connection.timing.heartbeat_time.is_none_or(|time| now >= time + HEARTBEAT_MIN_AGE) {
             connection.timing.heartbeat_time = Some(now);
             if !connection.is_disconnecting {
-                connection.append_message(&create_heartbeat(connection.received_bytes));
+                connection.append_message(&create_heartbeat(connection));
             }
         }
         connection.move_output(output);
