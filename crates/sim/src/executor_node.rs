@@ -85,6 +85,7 @@ impl ExecutorNode {
             ("executor.switched", counters.switches),
             ("executor.standby_detached", counters.standby_detachments),
             ("executor.suspended", counters.suspensions),
+            ("executor.revoke_withdrawn", counters.withdrawn_revokes),
             ("executor.lease_lost", counters.lost_leases),
             ("executor.commit_expired", counters.expired_commits),
             ("executor.checkpoint_failed", counters.failed_checkpoints),

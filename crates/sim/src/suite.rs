@@ -62,6 +62,7 @@ const RARE_PATHS: &[&str] = &[
     "executor.switched",
     "executor.stale_commit",
     "executor.standby_detached",
+    "executor.revoke_withdrawn",
     "executor.suspended",
     "fee.declined",
     "fee.deposit_returned",

@@ -2,8 +2,7 @@
 
 use leasehold_protocol::wire::{CloseReason, LedgerResponse};
 use leasehold_protocol::{
-    Answer, DelegationNumber, Ending, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
-    TransactionId,
+    Answer, DelegationNumber, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time, TransactionId,
 };
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
@@ -11,7 +10,6 @@ use super::ledger::feed::{Feed, FeedItem};
 use super::ledger::timers::POSTDATED_BLOCKS;
 use super::requests::reads::retry_deferred_reads;
 use super::standby::{Role, Standby};
-use super::state::schedule::Urgency;
 use super::state::timer::LedgerClock;
 use super::{Engine, LedgerAction};
 
@@ -204,6 +202,15 @@ impl Engine {
         }
     }
 
+    /// Follows each change of the delegations that are silent or revoked.
+    pub(super) fn prioritize_uploads(&mut self, now: Time) {
+        if self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now) {
+            // A copy to a new standby would take as much of a shared link as the checkpoints.
+            let copy_at = &mut self.standby.groups.copy_at;
+            *copy_at = self.checkpointer.urgent_until.max(*copy_at);
+        }
+    }
+
     pub(super) fn maintain_lease(&mut self, now: Time) {
         self.lease.run_registration(&mut self.voters, now);
         if let Some(is_suspended) = self.lease.poll_suspension_change(now) {
@@ -292,15 +299,15 @@ impl Engine {
             LeaseEvent::KeysAdded { number, additions } => {
                 self.start_addition(height, number, additions);
             }
-            LeaseEvent::RevokeWithdrawn(_) => {}
-            LeaseEvent::Revoked(number) | LeaseEvent::RevokedAutomatically { number, .. } => {
-                self.voters.transfers.loader.mark_revoked(number);
-                self.standby.groups.lost.record_revoke(number);
-                self.unreachable.remove_report(number);
-                if let Some(index) = self.delegations.find_index(number) {
-                    self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
-                }
+            LeaseEvent::Revoked(number) => {
+                self.automatic_revokes.remove_revoke(number);
+                self.start_revocation(number);
             }
+            LeaseEvent::RevokedAutomatically { number, height } => {
+                self.automatic_revokes.insert_revoke(number, height);
+                self.start_revocation(number);
+            }
+            LeaseEvent::RevokeWithdrawn(number) => self.complete_withdrawal(height, number),
             LeaseEvent::Ended { number, end } => {
                 let is_served = self.delegations.find_index(number).is_some();
                 self.counters.reverted_delegations += u64::from(is_served && end.is_reverted);
@@ -383,7 +390,8 @@ impl Engine {
             self.voters.set_renewal_overdue(self.lease.is_renewal_overdue(height));
             self.schedule_renewal(now);
             self.revoke_lost_members(height, now);
-            self.revoke_unreachable(now);
+            self.check_writers(now);
+            self.prioritize_uploads(now);
             self.end_stalled_delegations(now);
             self.end_stalled_loads(height, now);
         }

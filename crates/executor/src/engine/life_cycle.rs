@@ -70,6 +70,9 @@ impl Engine {
         if let Some(ReplicaMember { state, timer, module: _module }) = replica {
             let index =
                 self.delegations.insert_promoted((state, timer), member, (lease, height), now);
+            if member.is_revoked {
+                self.stop_revoked(index);
+            }
             self.serve_delegation(index, member.notice.group, now);
         }
     }
@@ -88,7 +91,7 @@ impl Engine {
                 }
             };
             if is_revoked {
-                self.delegations.end_delegation(index, Ending::Revoked, Urgency::Revoked);
+                self.stop_revoked(index);
             } else if terms.end_height <= self.feed.get_height() {
                 self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
             }
@@ -145,6 +148,7 @@ impl Engine {
     ) -> Option<Delegation> {
         self.voters.transfers.loader.cancel_load(number);
         self.standby.groups.lost.remove_member(number);
+        self.automatic_revokes.remove_revoke(number);
         let index = self.delegations.find_index(number)?;
         self.channels.close_delegation(&mut self.delegations, index, reason);
         let delegation = self.delegations.remove(index);

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `Turn` | One connection's requests, while they are handled |
 //! | `Standby` | The groups that this executor leads, and its replicas of others |
-//! | `UnreachableReports` | The delegations whose writers cannot reach this executor |
+//! | `UnreachableReports`, `AutomaticRevokes` | The delegations whose writers cannot reach this executor, before and after their revoke |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
@@ -31,6 +31,7 @@ mod state;
 mod status;
 mod unreachable;
 mod utilization;
+mod withdrawals;
 
 use std::time::Duration;
 
@@ -60,6 +61,7 @@ use self::state::delegations::Delegations;
 pub use self::status::{Counters, EngineStatus};
 use self::unreachable::UnreachableReports;
 use self::utilization::UtilizationMeter;
+use self::withdrawals::AutomaticRevokes;
 
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
@@ -121,6 +123,7 @@ pub struct Engine {
     standby: Standby,
     programs: Programs,
     unreachable: UnreachableReports,
+    automatic_revokes: AutomaticRevokes,
     transition: Transition,
     counters: Counters,
     utilization: UtilizationMeter,
@@ -140,6 +143,7 @@ impl Engine {
             checkpointer: Checkpointer::default(),
             channels: Channels::new(config.chain_id),
             unreachable: UnreachableReports::default(),
+            automatic_revokes: AutomaticRevokes::default(),
             standby: Standby::default(),
             programs: Programs::new(match config.is_simulated {
                 true => ProgramHost::create_simulated(config.seed),
@@ -167,7 +171,8 @@ impl Engine {
         self.process_feed(now);
         self.add_loaded_delegations(now);
         if now >= self.unreachable.get_deadline() && !self.feed.has_pending_blocks() {
-            self.revoke_unreachable(now);
+            self.check_writers(now);
+            self.prioritize_uploads(now);
         }
         if self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now) {
             let start = self.utilization.read_clock();

@@ -1,17 +1,9 @@
-//! Expresses a long list of delegations to revoke as ranges with exceptions, which cost fewer writes.
+//! Expresses a long list of delegations as ranges with exceptions, which cost fewer writes.
 
 use std::collections::BTreeMap;
 
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
-use leasehold_protocol::{Budget, DelegationNumber};
-
-/// As in [`leasehold_protocol::Body::RevokeRange`].
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct NumberRange {
-    pub first: DelegationNumber,
-    pub last: DelegationNumber,
-    pub kept: Vec<DelegationNumber>,
-}
+use leasehold_protocol::{Budget, DelegationNumber, NumberRange};
 
 /// Returns the most delegations that one revoke names.
 pub(super) fn get_max_list_length(budget: &Budget) -> usize {
@@ -19,16 +11,18 @@ pub(super) fn get_max_list_length(budget: &Budget) -> usize {
         as usize
 }
 
-/// `selection` says for each unrevoked delegation that may be the owner's whether to revoke it.
+/// Returns the cost of a transaction that names `length` delegations.
+pub(super) fn count_list_writes(budget: &Budget, length: usize) -> usize {
+    length.div_ceil(budget.max_delegations_per_write.min(ITEMS_PER_WRITE) as usize)
+}
+
+/// `selection` says for each delegation that a range could affect whether it should.
 /// Returns ranges and single numbers that together cover exactly the selected ones.
 pub(super) fn split_into_ranges(
     selection: &BTreeMap<DelegationNumber, bool>,
     budget: &Budget,
 ) -> (Vec<NumberRange>, Vec<DelegationNumber>) {
     let max_length = get_max_list_length(budget);
-    let count_writes = |length: usize| {
-        length.div_ceil(budget.max_delegations_per_write.min(ITEMS_PER_WRITE) as usize)
-    };
     let (mut ranges, mut singles) = (Vec::new(), Vec::new());
     let mut entries = selection.iter();
     while let Some((&first, _)) = entries.find(|(_, is_selected)| **is_selected) {
@@ -40,7 +34,7 @@ pub(super) fn split_into_ranges(
         }
         let last = selected[selected.len() - 1];
         kept.retain(|&number| number < last);
-        if count_writes(kept.len() + 2) < count_writes(selected.len()) {
+        if count_list_writes(budget, kept.len() + 2) < count_list_writes(budget, selected.len()) {
             ranges.push(NumberRange { first, last, kept });
         } else {
             singles.append(&mut selected);

@@ -13,16 +13,16 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
-    Body, DelegationNumber, Height, PrincipalId, Time, Transaction, UnreachableRevoke,
-    WRITER_SILENCE_TIMEOUT,
+    Body, DelegationNumber, Height, NumberRange, PrincipalId, Time, Transaction, UnreachableRevoke,
 };
 
 use super::Engine;
 use super::checkpoints::upload::StallAction;
 use super::ledger::download_monitor::MAX_STALL_BLOCKS;
 use super::ledger::timers::{DOWNLOAD_STALL_BLOCKS, REVOKE_RETRY_BLOCKS};
-use super::revoke_ranges::{NumberRange, get_max_list_length, split_into_ranges};
+use super::revoke_ranges::{get_max_list_length, split_into_ranges};
 use super::state::delegations::DelegationIndex;
+use super::withdrawals::MAX_CONTACT_AGE;
 
 /// Covers any round trip at which a lease can be renewed.
 const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
@@ -36,7 +36,13 @@ const ADDITION_STALL_BLOCKS: u64 = 20;
 const BASE_STALL_BLOCKS: u64 = 36;
 
 impl Engine {
-    pub(super) fn revoke_unreachable(&mut self, now: Time) {
+    /// Acts on the writers that have become silent, and on those that have returned.
+    pub(super) fn check_writers(&mut self, now: Time) {
+        self.revoke_unreachable(now);
+        self.withdraw_revokes(now);
+    }
+
+    fn revoke_unreachable(&mut self, now: Time) {
         let mut delayed_owners =
             self.unreachable.list_mass_silences(&self.delegations, &self.channels, now);
         // One write revokes all delegations of any other owner.
@@ -49,11 +55,6 @@ impl Engine {
             channels,
             now,
         );
-        if self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now) {
-            // A copy to a new standby would take as much of a shared link as the checkpoints.
-            let copy_at = &mut self.standby.groups.copy_at;
-            *copy_at = self.checkpointer.urgent_until.max(*copy_at);
-        }
         self.send_revokes(indexes, "no writer reaches these delegations", true, now);
     }
 
@@ -135,7 +136,7 @@ impl Engine {
             for owner in Vec::from_iter(self.delegations.write_prefixes.keys().copied()) {
                 let revoke =
                     UnreachableRevoke { lease, owner, height, numbers: Some(numbers.into()) };
-                self.send_revoke(Body::RevokeUnreachable(revoke), height);
+                self.relay_transaction(Body::RevokeUnreachable(revoke), height);
             }
         }
     }
@@ -148,16 +149,20 @@ impl Engine {
         })
     }
 
-    /// With `may_widen`, one write may revoke all delegations of an owner that has no writer here.
+    /// With `is_for_silence`, one write may revoke all delegations of an owner that has no writer here.
+    /// Without it, no returning writer withdraws the revoke.
     fn send_revokes(
         &mut self,
         indexes: Vec<DelegationIndex>,
         cause: &str,
-        may_widen: bool,
+        is_for_silence: bool,
         now: Time,
     ) {
         let Self { delegations, voters, .. } = self;
         let (Some(lease), height) = (self.lease.get_id(), self.feed.get_height()) else { return };
+        if !is_for_silence {
+            indexes.iter().for_each(|&index| delegations[index].require_revoke());
+        }
         let mut owners: BTreeMap<PrincipalId, Vec<DelegationNumber>> = BTreeMap::new();
         for index in indexes.into_iter().filter(|&it| !delegations.schedule.is_revoked(it)) {
             let delegation = &delegations[index];
@@ -172,9 +177,9 @@ impl Engine {
                 Body::RevokeUnreachable(UnreachableRevoke { lease, owner, height, numbers })
             };
             let is_slow = numbers.len() > max_length && budget.has_slow_lists();
-            if may_widen && is_slow && !self.is_owner_served(owner, now) {
+            if is_for_silence && is_slow && !self.is_owner_served(owner, now) {
                 tracing::warn!(%owner, ?numbers, "{cause}; revoking all of their owner");
-                self.send_revoke(create_list(None), height);
+                self.relay_transaction(create_list(None), height);
                 continue;
             }
             tracing::warn!(%owner, ?numbers, "{cause}; revoking them");
@@ -184,10 +189,10 @@ impl Engine {
             };
             for NumberRange { first, last, kept } in ranges {
                 let revoke = Body::RevokeRange { lease, owner, height, first, last, kept };
-                self.send_revoke(revoke, height);
+                self.relay_transaction(revoke, height);
             }
             for list in singles.chunks(max_length) {
-                self.send_revoke(create_list(Some(list.into())), height);
+                self.relay_transaction(create_list(Some(list.into())), height);
             }
         }
     }
@@ -195,8 +200,7 @@ impl Engine {
     fn is_owner_served(&self, owner: PrincipalId, now: Time) -> bool {
         let Self { delegations, channels, .. } = self;
         delegations.list_indexes().into_iter().map(|index| &delegations[index]).any(|other| {
-            other.owner == owner
-                && now - channels.get_writer_contact_time(other) < WRITER_SILENCE_TIMEOUT / 2
+            other.owner == owner && now - channels.get_writer_contact_time(other) < MAX_CONTACT_AGE
         })
     }
 
@@ -218,7 +222,7 @@ impl Engine {
     }
 
     /// `height` is the one that `body` names.
-    fn send_revoke(&mut self, body: Body, height: Height) {
+    pub(super) fn relay_transaction(&mut self, body: Body, height: Height) {
         let transaction = Transaction {
             chain_id: self.config.chain_id,
             signer: self.config.key.get_public_key(),

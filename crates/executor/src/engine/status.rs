@@ -22,6 +22,7 @@ pub struct Counters {
     pub commit_bytes: u64,
     pub expired_commits: u64,
     pub suspensions: u64,
+    pub withdrawn_revokes: u64,
     pub lost_leases: u64,
     pub reverted_delegations: u64,
     pub slow_consumers: u64,

@@ -102,6 +102,13 @@ impl UnreachableReports {
         let mut revoked = Vec::new();
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
+            if report.is_move_requested
+                && let Some(index) = delegations.find_index(number)
+                && now - channels.get_writer_contact_time(&delegations[index]) < SUSPICION_TIMEOUT
+            {
+                report.is_move_requested = false;
+                delegations.cancel_move(index);
+            }
             if let Some(index) = delegations.find_index(number)
                 && let delegation = &delegations[index]
                 && let contact_time = channels.get_writer_contact_time(delegation)

@@ -140,6 +140,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("commit_bytes", "The size of the commits that were sent", totals.commit_bytes),
         ("expired_commits", "Commits that no block included", totals.expired_commits),
         ("suspensions", "Times that the self-fence was reached", totals.suspensions),
+        ("withdrawn_revokes", "Automatic revokes whose writers returned in time", totals.withdrawn_revokes),
         ("lost_leases", "Leases that expired", totals.lost_leases),
         ("reverted_delegations", "Delegations that ended without a final checkpoint", totals.reverted_delegations),
         ("slow_consumers", "Channels and connections that were closed for not reading", totals.slow_consumers),

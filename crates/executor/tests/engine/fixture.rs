@@ -70,7 +70,7 @@ pub struct Fixture {
     pub commit_refusal: Option<Error>,
     /// Transactions that are sent with `Relay` are lost.
     pub drops_relays: bool,
-    /// The cost in writes of each automatic revoke that has arrived.
+    /// The cost in writes of each automatic revoke and withdrawal that has arrived.
     pub revoke_costs: BTreeMap<TransactionId, u32>,
     /// No program finishes compiling.
     pub holds_compilations: bool,
@@ -336,7 +336,8 @@ impl Fixture {
             usize::from(matches!(request, LedgerRequest::Query { query: Query::Echo(_), .. }));
         if let LedgerRequest::Relay { transaction, .. } = &request
             && let signed = SignedTransaction::decode(transaction.clone()).unwrap()
-            && signed.transaction.body.get_kind() == TransactionKind::Revoke
+            && let TransactionKind::Revoke | TransactionKind::WithdrawRevoke =
+                signed.transaction.body.get_kind()
         {
             let cost = self.state.get_parameters().budget.count_writes(signed.get_footprint());
             self.revoke_costs.insert(signed.id, cost);

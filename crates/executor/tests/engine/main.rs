@@ -32,4 +32,5 @@ mod timers;
 mod tokens;
 mod unreachable;
 mod uploads;
+mod withdrawals;
 mod work_limits;

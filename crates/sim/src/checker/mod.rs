@@ -115,6 +115,7 @@ impl Checker {
             let active = self.list_active_delegations().iter();
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
             let transactions = self.decode_transactions(&block, counters);
+            self.revokes.record_final_revokes(&transactions);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.check_failovers(&infos);
             self.timers.check_block(&block);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_client_core::HandleId;
 use leasehold_protocol::{
-    Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId,
+    Body, DelegationInfo, DelegationNumber, Effect, End, EndReason, Height, LeaseId,
 };
 
 use super::Checker;
@@ -22,6 +22,9 @@ const HAND_BACK_BLOCKS: u64 = 10;
 /// A delegation with a served writer is revoked only after this many blocks without a checkpoint.
 const MAX_UPLOAD_STALL_BLOCKS: u64 = 150;
 
+/// A healthy executor withdraws a revoke at most this many blocks after a writer's channel has opened.
+const WITHDRAWAL_BLOCKS: u64 = 6;
+
 /// A writer that its executor has served since `height`, or must have.
 struct ServedWriter {
     delegation: DelegationNumber,
@@ -33,6 +36,8 @@ struct ServedWriter {
 pub struct RevokeHistory {
     /// The origins of the delegations that an application revoked.
     explicit_origins: BTreeSet<DelegationNumber>,
+    /// The delegations that a block has revoked for their owner.
+    final_numbers: BTreeSet<DelegationNumber>,
     writers: BTreeMap<(ProcessIndex, HandleId), ServedWriter>,
     /// The last height at which a fault could delay what each executor sends to the ledger.
     outage_heights: BTreeMap<ProcessIndex, Height>,
@@ -56,6 +61,15 @@ fn count_blocks(
 impl RevokeHistory {
     pub fn record_explicit_revoke(&mut self, origin: DelegationNumber) {
         self.explicit_origins.insert(origin);
+    }
+
+    pub(super) fn record_final_revokes(&mut self, transactions: &[(Body, Effect)]) {
+        for (body, effect) in transactions {
+            if let (Body::Revoke(numbers), Effect::Batch { failures }) = (body, effect) {
+                let has_failed = |number| failures.iter().any(|failure| failure.0 == number);
+                self.final_numbers.extend(numbers.iter().filter(|&&number| !has_failed(number)));
+            }
+        }
     }
 
     pub fn remove_writer(&mut self, client: ProcessIndex, handle: HandleId) {
@@ -176,6 +190,38 @@ impl Checker {
         }
     }
 
+    /// An owner's revoke is never withdrawn. An automatic one reverts no delegation whose writer has
+    /// returned in time, however little credit its executor gets.
+    fn check_withdrawal(&self, info: &DelegationInfo) {
+        let (number, executor) = (info.assignment.number, parse_executor_name(&info.executor));
+        if self.revokes.final_numbers.contains(&number) {
+            return assert!(
+                info.revoke_height.is_some(),
+                "P4: the owner's revoke of delegation {number} is withdrawn"
+            );
+        }
+        let is_reverted = |end: &End| end.is_reverted && end.reason == EndReason::Revoked;
+        let Some(revoke_height) =
+            info.revoke_height.filter(|_| info.end.as_ref().is_some_and(is_reverted))
+        else {
+            return;
+        };
+        if self.revokes.has_delay_since(executor, revoke_height)
+            || self.refusals.has_refusal_since(number, info.assignment.start_height)
+        {
+            return;
+        }
+        let returned = self.revokes.writers.iter().find(|(_, writer)| {
+            (writer.delegation, writer.executor) == (number, executor)
+                && (revoke_height..=self.get_height() - WITHDRAWAL_BLOCKS).contains(&writer.height)
+        });
+        assert!(
+            returned.is_none(),
+            "P5: revoked delegation {number} reverts although writer {:?} has returned",
+            returned.map(|(key, _)| key)
+        );
+    }
+
     /// A healthy executor revokes a delegation whose checkpoints the ledger keeps refusing.
     fn check_refusal_response(&self, info: &DelegationInfo) {
         let number = info.assignment.number;
@@ -200,6 +246,7 @@ impl Checker {
         let RevokeHistory { explicit_origins, writers, .. } = &self.revokes;
         for info in infos {
             let (number, height) = (info.assignment.number, self.get_height());
+            self.check_withdrawal(info);
             self.check_hand_back(info);
             self.check_refusal_response(info);
             if info.revoke_height != Some(height)

@@ -64,6 +64,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.client_cut_from_ledger", |faults, world| faults.cut(CLIENTS, LEDGER_NODES, world)),
     ("fault.client_cut_from_executors", |faults, world| faults.cut(CLIENTS, EXECUTORS, world)),
     ("fault.client_cut_from_leader", Faults::cut_client_from_leader),
+    ("fault.client_outage_under_overload", Faults::cut_clients_under_overload),
     ("fault.client_slow_link", Faults::limit_client_bandwidth),
     ("fault.client_congested_link", Faults::congest_client_link),
     ("fault.client_connections_dropped", Faults::drop_client_connections),
@@ -176,6 +177,21 @@ impl Faults {
         self.separate_groups(&[index], &[leader], world);
         if world.context.rng.random() {
             self.degrade_datagrams(world);
+        }
+        Some(())
+    }
+
+    /// The executors revoke all matches, and get no credit for the final checkpoints until after the
+    /// deadline. The clients usually return before that.
+    fn cut_clients_under_overload(&mut self, world: &mut World) -> Option<()> {
+        let (executors, clients) = (Vec::from_iter(EXECUTORS), Vec::from_iter(CLIENTS));
+        self.end_time = world.context.now + world.context.draw_duration(4_000_000..9_000_000);
+        self.separate_groups(&executors, &clients, world);
+        self.end_time = world.context.now + world.context.draw_duration(9_000_000..14_000_000);
+        self.next_time = self.next_time.max(self.end_time - Duration::from_secs(6));
+        for index in executors {
+            world.context.network.credit_fault_counts[index] += 1;
+            self.add_undo(Undo::RestoreCredits(index));
         }
         Some(())
     }

@@ -258,14 +258,21 @@ impl Loader {
         notice.into_iter().for_each(|notice| notice.terms = terms);
     }
 
-    pub fn mark_revoked(&mut self, number: DelegationNumber) {
-        let Some(load) = self.loads.get_mut(&number) else { return };
+    /// Returns false if it cancels the read of an addition.
+    pub fn mark_revoked(&mut self, number: DelegationNumber) -> bool {
+        let Some(load) = self.loads.get_mut(&number) else { return true };
         // The final checkpoint needs no addition, and this one may be blocking the connection.
         if load.notice.is_none() && self.monitor.has_repeated_failures() {
-            return self.cancel_load(number);
+            self.cancel_load(number);
+            return false;
         }
         load.is_revoked = true;
         self.raise_priority(number);
+        true
+    }
+
+    pub fn clear_revoked(&mut self, number: DelegationNumber) {
+        self.loads.entry(number).and_modify(|load| load.is_revoked = false);
     }
 
     /// Reads the delegation ahead of those without a deadline.

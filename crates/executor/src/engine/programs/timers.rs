@@ -31,6 +31,8 @@ const SUBSCRIBER_COST: Duration = Duration::from_nanos(250);
 const PREFETCHED_TIMERS: usize = TimerQueue::<Incarnation>::LOOKAHEAD;
 /// For a match whose program is being compiled, or whose standby is behind.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
+/// All matches of an executor can be suspended at once, for seconds.
+const SUSPENDED_POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
 const MAX_FAILED_TICKS: u8 = 10;
 /// Separates a match's reports of failed ticks, each of which costs a log line and a checkpoint.
@@ -102,6 +104,9 @@ impl Programs {
         work: &mut Duration,
     ) -> Option<Time> {
         let now = context.now;
+        if context.delegations[index].is_suspended {
+            return Some(now + SUSPENDED_POLL_PERIOD);
+        }
         let state = (self.matches[index].as_ref())
             .filter(|_| context.delegations[index].machine.get_ending().is_none())?;
         match &*state.module.borrow_state() {

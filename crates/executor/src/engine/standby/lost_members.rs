@@ -34,6 +34,14 @@ impl LostMembers {
         self.members.entry(number).and_modify(|member| member.due_height = None);
     }
 
+    pub fn record_withdrawal(&mut self, number: DelegationNumber, height: Height) {
+        self.members.entry(number).and_modify(|member| member.due_height = Some(height));
+    }
+
+    pub fn contains(&self, number: DelegationNumber) -> bool {
+        self.members.contains_key(&number)
+    }
+
     pub fn remove_member(&mut self, number: DelegationNumber) {
         self.members.remove(&number);
     }

@@ -57,6 +57,10 @@ pub(in crate::engine) struct Delegation {
     pub granted_bytes: u32,
     /// It started from this executor's replica.
     pub is_promoted: bool,
+    /// Only an automatic revoke has stopped it, so it continues if that is withdrawn.
+    pub is_suspended: bool,
+    /// It has a fault that the return of its writers does not mend.
+    pub is_revoke_required: bool,
     /// That of its final checkpoint, if it is moved.
     pub move_ending: Ending,
     /// When it started here.
@@ -92,6 +96,8 @@ impl Delegation {
             program_error: None,
             granted_bytes: value_bytes,
             is_promoted: false,
+            is_suspended: false,
+            is_revoke_required: false,
             move_ending: Ending::Moved,
             start_time: Time::ZERO,
             serial: 0,
@@ -130,6 +136,10 @@ impl Delegation {
             let committed = self.committed.get_slot_progress(position);
             slot.has_uncommitted_fence(committed, &self.assignment).then(|| slot.get_index())
         })
+    }
+
+    pub fn require_revoke(&mut self) {
+        (self.is_revoke_required, self.is_suspended) = (true, false);
     }
 
     pub fn get_gate(&self) -> Option<GateIndex> {

@@ -166,9 +166,6 @@ impl Delegations {
         if is_finished {
             self.schedule.raise_urgency(index, Urgency::Final);
         }
-        if member.is_revoked {
-            self.end_delegation(index, Ending::Revoked, Urgency::Revoked);
-        }
         index
     }
 
@@ -258,7 +255,14 @@ impl Delegations {
     ) -> Option<AdditionEntry<'a>> {
         let delegation = &mut self.table[index];
         let (usage, max_bytes) = (delegation.get_usage(), self.budget.get_max_delegation_bytes());
+        // An addition is announced once, and a suspended delegation may still need it.
+        if delegation.is_suspended {
+            delegation.machine.resume_applying();
+        }
         let entry = delegation.machine.apply_addition(addition, max_bytes, buffer)?;
+        if delegation.is_suspended {
+            delegation.machine.stop_applying(Ending::Moved);
+        }
         if !entry.writes.is_empty() {
             let added = &addition.addition;
             delegation
@@ -273,7 +277,38 @@ impl Delegations {
     /// Stops applying to a delegation, and schedules its final checkpoint.
     pub fn end_delegation(&mut self, index: DelegationIndex, ending: Ending, urgency: Urgency) {
         self.table[index].machine.stop_applying(ending);
+        self.table[index].is_suspended = false;
         self.schedule.raise_urgency(index, urgency);
+        self.schedule.set_held(index, false);
+    }
+
+    /// As `end_delegation`, for an automatic revoke.
+    pub fn suspend_delegation(&mut self, index: DelegationIndex) {
+        let Delegation { machine, is_suspended, is_revoke_required, .. } = &mut self.table[index];
+        *is_suspended |= machine.get_ending().is_none() && !*is_revoke_required;
+        machine.stop_applying(Ending::Moved);
+        self.schedule.raise_urgency(index, Urgency::Revoked);
+    }
+
+    /// Undoes `suspend_delegation`. A delegation that has another ending only loses its deadline.
+    pub fn continue_delegation(&mut self, index: DelegationIndex) {
+        let delegation = &mut self.table[index];
+        let urgency = match std::mem::take(&mut delegation.is_suspended) {
+            true => {
+                delegation.machine.resume_applying();
+                Urgency::Periodic
+            }
+            false => Urgency::Final,
+        };
+        self.schedule.lower_urgency(index, urgency);
+    }
+
+    /// Keeps a delegation whose move has not stopped it yet, unless its program needs another host.
+    pub fn cancel_move(&mut self, index: DelegationIndex) {
+        let Delegation { machine, program_error, .. } = &self.table[index];
+        if machine.get_ending().is_none() && program_error.is_none() {
+            self.schedule.lower_urgency(index, Urgency::Periodic);
+        }
     }
 
     /// Whether a final checkpoint or a revoke's deadline may have let the delegation continue
@@ -374,6 +409,7 @@ impl Delegations {
     ) {
         let delegation = &mut self.table[index];
         ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
+        delegation.is_suspended &= ending.is_none();
         delegation.changes.record_snapshot(delegation.get_value_bytes());
         delegation.recent_work /= 2;
         self.schedule.start_checkpoint(index, urgency, now);

@@ -78,7 +78,7 @@ struct Entry {
     rewrite_milliwrites: u16,
     cost_source: CostSource,
     weight: u8,
-    /// `Periodic`, or the reason why the next checkpoint is the last. It never decreases.
+    /// `Periodic`, or the reason why the next checkpoint is the last.
     urgency: Urgency,
     /// Stays until the transactions so far have committed.
     is_silent: bool,
@@ -92,6 +92,8 @@ struct Entry {
     /// A fence alone has preceded a complete checkpoint that was due, so the next one is complete.
     is_postponed: bool,
     is_in_flight: bool,
+    /// Its revoke is being withdrawn, so no checkpoint is due.
+    is_held: bool,
 }
 
 impl Entry {
@@ -115,12 +117,13 @@ impl Entry {
         has_sent_fence: false,
         is_postponed: false,
         is_in_flight: false,
+        is_held: false,
     };
 
     /// Returns the urgency of the checkpoint that is due at `time`, if one is.
     #[inline]
     fn get_due_urgency(&self, time: Time) -> Option<Urgency> {
-        if self.is_in_flight {
+        if self.is_in_flight || self.is_held {
             None
         } else if self.is_silent {
             Some(self.urgency.max(Urgency::Silent))
@@ -268,6 +271,18 @@ impl Schedule {
         let entry = &mut self.entries[index];
         entry.urgency = entry.urgency.max(urgency);
         self.is_demand_stale = true;
+    }
+
+    /// Follows the return of the delegation's writers.
+    pub fn lower_urgency(&mut self, index: DelegationIndex, urgency: Urgency) {
+        let entry = &mut self.entries[index];
+        (entry.urgency, entry.is_silent, entry.is_held) = (urgency, false, false);
+        self.is_demand_stale = true;
+    }
+
+    pub fn set_held(&mut self, index: DelegationIndex, is_held: bool) {
+        self.is_demand_stale |=
+            std::mem::replace(&mut self.entries[index].is_held, is_held) != is_held;
     }
 
     /// Makes the delegation's uncommitted transactions, or its end, precede all but revoked ones.

@@ -1,0 +1,193 @@
+//! An automatic revoke whose writers return before its deadline.
+
+use leasehold_protocol::wire::ExecutorRequest;
+use leasehold_protocol::*;
+
+use crate::checkpoints::get_end_reason;
+use crate::client::{Response, encode_put};
+use crate::cluster::Cluster;
+use crate::fixture::*;
+use crate::standby::{PRIMARY, STANDBY, start_match};
+use crate::uploads::{Match, start_matches};
+
+/// Has the executor revoke `games`, and gives it no credit for their final checkpoints.
+fn revoke_matches(fixture: &mut Fixture, games: &mut [Match]) {
+    fixture.credit = 0;
+    for game in games.iter_mut() {
+        game.send_ping(fixture);
+        game.write_bytes(fixture, 8);
+    }
+    let report = UnreachableReport::Lease(games[0].assignment.lease);
+    fixture.submit(Body::ReportUnreachable(report)).unwrap();
+    fixture.run_blocks(10);
+    assert!(games.iter().all(|game| fixture.state.is_revoked(game.assignment.number)));
+}
+
+fn start_revoked_match() -> (Fixture, Match) {
+    let mut fixture = Fixture::new();
+    let mut games = start_matches(&mut fixture, 1);
+    revoke_matches(&mut fixture, &mut games);
+    (fixture, games.remove(0))
+}
+
+fn run_with_pings<'a>(
+    fixture: &mut Fixture,
+    games: impl IntoIterator<Item = &'a Match> + Clone,
+    block_count: u64,
+) {
+    for _ in 0..block_count {
+        games.clone().into_iter().for_each(|game| game.send_ping(fixture));
+        fixture.run_blocks(1);
+    }
+}
+
+#[test]
+fn continues_a_delegation_only_once_the_feed_shows_the_withdrawal() {
+    let (mut fixture, mut game) = start_revoked_match();
+    let number = game.assignment.number;
+    fixture.holds_feed = true;
+    run_with_pings(&mut fixture, [&game], 1);
+    assert!(!fixture.state.is_revoked(number));
+    assert_eq!(fixture.apply(&mut game.writer, &[]), Err(Error::Ending(number)));
+    fixture.send_requests(game.writer.connection, &[ExecutorRequest::Read { channel: 0 }]);
+    assert_eq!(fixture.receive_responses(game.writer.connection), []);
+
+    fixture.holds_feed = false;
+    run_with_pings(&mut fixture, [&game], 20);
+    let responses = fixture.receive_responses(game.writer.connection);
+    assert!(matches!(responses[..], [Response::Snapshot { .. }]), "{responses:?}");
+    game.write_bytes(&mut fixture, 8);
+    fixture.credit = 400;
+    fixture.run_blocks(2);
+    assert_eq!(
+        (game.count_uncommitted(&fixture), get_end_reason(&fixture, game.assignment)),
+        (0, None)
+    );
+}
+
+#[test]
+fn ends_a_delegation_whose_owner_revokes_it_before_the_withdrawal_arrives() {
+    let (mut fixture, mut game) = start_revoked_match();
+    fixture.drops_relays = true;
+    game.send_ping(&mut fixture);
+    fixture.submit(Body::Revoke(vec![game.assignment.number])).unwrap();
+    (fixture.drops_relays, fixture.credit) = (false, 400);
+    assert_eq!(fixture.apply(&mut game.writer, &[]), Err(Error::Ending(game.assignment.number)));
+    run_with_pings(&mut fixture, [&game], 2);
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+}
+
+#[test]
+fn sends_the_final_checkpoint_if_every_withdrawal_is_lost() {
+    let (mut fixture, game) = start_revoked_match();
+    fixture.drops_relays = true;
+    run_with_pings(&mut fixture, [&game], 1);
+    fixture.credit = 400;
+    run_with_pings(&mut fixture, [&game], 2);
+    assert_eq!(get_end_reason(&fixture, game.assignment), None);
+    run_with_pings(&mut fixture, [&game], 4);
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+}
+
+#[test]
+fn moves_a_delegation_whose_final_checkpoint_crosses_the_withdrawal() {
+    let (mut fixture, mut game) = start_revoked_match();
+    (fixture.credit, fixture.holds_commits) = (400, true);
+    fixture.run_blocks(1);
+    run_with_pings(&mut fixture, [&game], 1);
+    assert!(!fixture.state.is_revoked(game.assignment.number));
+    assert_eq!(fixture.apply(&mut game.writer, &[]), Err(Error::Ending(game.assignment.number)));
+    fixture.holds_commits = false;
+    run_with_pings(&mut fixture, [&game], 8);
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Moved, false)));
+    assert_eq!(game.count_uncommitted(&fixture), 0);
+}
+
+#[test]
+fn keeps_a_finish_that_waits_for_credit_beyond_the_deadline() {
+    let mut fixture = Fixture::new();
+    let mut game = Match::start(&mut fixture, "m");
+    fixture.credit = 0;
+    game.send_ping(&mut fixture);
+    fixture.finish(&mut game.writer, &encode_put(0, b"last")).unwrap();
+    fixture
+        .submit(Body::ReportUnreachable(UnreachableReport::Lease(game.assignment.lease)))
+        .unwrap();
+    fixture.run_blocks(11);
+    assert!(fixture.state.is_revoked(game.assignment.number));
+    run_with_pings(&mut fixture, [&game], 20);
+    fixture.credit = 400;
+    fixture.run_blocks(2);
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Finished, false)));
+}
+
+/// The writers of 198 matches return over 2 s, and their numbers interleave.
+#[test]
+fn withdraws_many_revokes_for_few_writes_and_keeps_those_of_silent_matches() {
+    let budget = Budget { writes_per_s: 100, max_delegations_per_write: 1, ..Budget::default() };
+    let mut fixture = Fixture::with_budget(budget);
+    let mut games = start_matches(&mut fixture, 200);
+    revoke_matches(&mut fixture, &mut games);
+    let silent = [games.remove(150), games.remove(50)];
+    fixture.revoke_costs.clear();
+    for phase in 0..6 {
+        let returned = games.iter().enumerate().filter(|(index, _)| index % 5 <= phase);
+        run_with_pings(&mut fixture, returned.map(|(_, game)| game), 1);
+    }
+    assert!(games.iter().all(|game| !fixture.state.is_revoked(game.assignment.number)));
+    assert!(silent.iter().all(|game| fixture.state.is_revoked(game.assignment.number)));
+    assert_eq!(fixture.revoke_costs.values().sum::<u32>(), 4);
+}
+
+#[test]
+fn withdraws_the_revokes_of_some_matches_before_the_deadline_on_a_strict_budget() {
+    let mut fixture =
+        Fixture::with_budget(Budget { max_delegations_per_write: 1, ..Budget::default() });
+    let mut games = start_matches(&mut fixture, 40);
+    revoke_matches(&mut fixture, &mut games);
+    run_with_pings(&mut fixture, games.iter().step_by(2), 20);
+    for (index, game) in games.iter().enumerate() {
+        assert_eq!(fixture.state.is_active(game.assignment.number), index % 2 == 0, "{index}");
+    }
+}
+
+/// Returns a match with a standby whose move has no credit, `block_count` blocks after its report.
+fn report_protected_match(block_count: u64) -> (Cluster, Assignment, crate::client::Writer) {
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    cluster.executors.iter_mut().for_each(|executor| executor.credit = 0);
+    cluster.executors[PRIMARY].send_requests(writer.connection, &[ExecutorRequest::Ping]);
+    cluster.apply_put(PRIMARY, &mut writer, b"applied");
+    cluster.submit(Body::ReportUnreachable(UnreachableReport::Lease(assignment.lease)));
+    cluster.run_blocks(block_count);
+    (cluster, assignment, writer)
+}
+
+#[test]
+fn cancels_a_move_whose_writers_return_before_it_has_credit() {
+    let (mut cluster, assignment, writer) = report_protected_match(11);
+    for credit in [0, 400, 400] {
+        cluster.executors[PRIMARY].credit = credit;
+        cluster.executors[PRIMARY].send_requests(writer.connection, &[ExecutorRequest::Ping]);
+        cluster.run_blocks(1);
+    }
+    assert_eq!(get_end_reason(&cluster.executors[PRIMARY], assignment), None);
+    assert_eq!(cluster.read_value().unwrap(), b"applied");
+}
+
+#[test]
+fn promoted_standby_withdraws_the_revoke_only_once_a_writer_has_arrived() {
+    let (mut cluster, assignment, _) = report_protected_match(15);
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(4);
+    assert!(cluster.executors[STANDBY].state.is_revoked(assignment.number));
+    let (executor, mut writer, _) = cluster.reopen_writer(assignment);
+    assert_eq!(executor, STANDBY);
+    for _ in 0..20 {
+        cluster.executors[STANDBY].send_requests(writer.connection, &[ExecutorRequest::Ping]);
+        cluster.run_blocks(1);
+    }
+    cluster.apply_put(STANDBY, &mut writer, b"continued");
+    cluster.executors[STANDBY].credit = 400;
+    cluster.run_blocks(2);
+    assert_eq!(cluster.executors[STANDBY].get_info(assignment).committed_sequence, Sequence(2));
+}
