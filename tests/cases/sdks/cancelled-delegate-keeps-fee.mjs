@@ -3,19 +3,17 @@
 // With --control it repeats all four.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
-import {
-  compileProgram,
-  isControl,
-  once,
-  runCase,
-  sleep,
-  Transaction,
-} from "../support/client-cluster.mjs";
+import { once } from "node:events";
+import { compileProgram } from "../support/c-program.mjs";
+import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
 import { compileAssembly } from "../support/dotnet.mjs";
 
 const NAMES = ["c/release", "c/timeout", "c/unpolled", "csharp"];
 
-await runCase([], async ({ cluster, client }) => {
+await runCase(async () => {
+  const cluster = await Cluster.start();
+  const client = await cluster.connect();
   const program = await compileProgram(cluster, "cancelled-delegate-keeps-fee.c");
   const source = new URL("cancelled-delegate-keeps-fee.cs", import.meta.url);
   const assembly = await compileAssembly(cluster, source);
@@ -40,8 +38,10 @@ await runCase([], async ({ cluster, client }) => {
   const [records, balance] = [await client.read(NAMES), await readBalance()];
   const lockedNames = NAMES.filter((name) => records.getDelegation(name));
   for (const child of children) child.stdin.end();
-  return [
-    balance === BigInt(100 - 10 * repeatedNames.length) && `${lockedNames}` === `${repeatedNames}`,
-    `the wallet has ${balance} of 100, and the locked matches are ${lockedNames}`,
-  ];
+  return {
+    hasPassed:
+      balance === BigInt(100 - 10 * repeatedNames.length) &&
+      `${lockedNames}` === `${repeatedNames}`,
+    message: `the wallet has ${balance} of 100, and the locked matches are ${lockedNames}`,
+  };
 });
