@@ -40,6 +40,21 @@ test("the module's text encoding restores natural, other and truncated alignment
   }
 });
 
+test("the module's text encoding restores the lengths of functions, however they end", () => {
+  const body = [0x41, 0x80, 1, 0x28, 2, 0x81, 1, 0x0b];
+  const functions = Array.from({ length: body.length + 1 }, (_, length) => [
+    length,
+    ...body.slice(0, length),
+  ]);
+  const paddedFunction = [0x81, 0, 0x0b];
+  const section = [functions.length + 1, ...functions.flat(), ...paddedFunction];
+  const module = Uint8Array.of(...new Array(8).fill(0), 10, section.length, ...section);
+  for (let length = 0; length <= module.length; length++) {
+    const bytes = module.slice(0, length);
+    assert.deepEqual(decodeModule(encodeModule(bytes)), bytes);
+  }
+});
+
 test("the module's text is ASCII, so that a bundler's output needs no character set", () => {
   assert.doesNotMatch([...ENCODED_MODULE.streams, ENCODED_MODULE.data].join(""), /\P{ASCII}/u);
 });

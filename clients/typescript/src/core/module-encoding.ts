@@ -14,6 +14,7 @@ const CODE_COUNT = 92;
 /** The two remaining codes each begin a pair. */
 const SINGLE_COUNT = 90;
 const HEADER_BYTES = 8;
+const CODE_SECTION_ID = 10;
 const DATA_SECTION_ID = 11;
 const FIRST_LOAD_OPCODE = 0x28;
 const FIRST_STORE_OPCODE = 0x36;
@@ -21,6 +22,8 @@ const FIRST_STORE_OPCODE = 0x36;
 const NATURAL_ALIGNMENTS = [2, 3, 2, 3, 0, 0, 1, 1, 0, 0, 1, 1, 2, 2, 2, 3, 2, 3, 0, 1, 0, 1, 2];
 /** Precedes any other alignment. */
 const ALIGNMENT_ESCAPE = "!";
+/** Replaces the length before a function, which does not compress. */
+const FUNCTION_END = " ";
 
 /** What the next byte is taken to be. From `Alignment` on, it is in the stream of the opcodes. */
 const enum Position {
@@ -38,6 +41,8 @@ const enum Position {
 export interface EncodedModule {
   bytesByFrequency: number[];
   streams: string[];
+  /** That of the first function. */
+  codeOffset: number;
   /** The bytes that `streams` encode. */
   dataOffset: number;
   /** One character for each byte from the data section on, or from 0x7e on `~` and two hex digits. */
@@ -62,22 +67,48 @@ function getNextPosition(position: Position, opcode: number, byte: number): Posi
   return byte === 0x41 ? Position.Constant : Position.Opcode;
 }
 
-/** Returns the length of `module` if it has none. */
-function findDataSection(module: Uint8Array): number {
-  let offset = HEADER_BYTES;
-  while (offset < module.length && module[offset++] !== DATA_SECTION_ID) {
-    let length = 0;
-    for (let shift = 0, byte = 0x80; byte >= 0x80; shift += 7) {
-      byte = module[offset++] ?? 0;
-      length += (byte & 0x7f) * 2 ** shift;
-    }
-    offset += length;
+/** Returns the LEB128 integer at `offset`, and the offset after it. */
+function readInteger(module: Uint8Array, offset: number): [number, number] {
+  let value = 0;
+  for (let shift = 0, byte = 0x80; byte >= 0x80; shift += 7) {
+    byte = module[offset++] ?? 0;
+    value += (byte & 0x7f) * 2 ** shift;
   }
-  return offset < module.length ? offset : module.length;
+  return [value, offset];
+}
+
+function encodeInteger(value: number): number[] {
+  return value < 0x80 ? [value] : [(value & 0x7f) | 0x80, ...encodeInteger(value >> 7)];
+}
+
+/** Returns the offset after the section's ID, or the length of `module` if it has no such section. */
+function findSection(module: Uint8Array, id: number): number {
+  let offset = HEADER_BYTES;
+  while (offset < module.length && module[offset++] !== id) {
+    const [length, start] = readInteger(module, offset);
+    offset = start + length;
+  }
+  return Math.min(offset, module.length);
+}
+
+/** Returns the consecutive functions from `offset` on whose lengths the decoder can restore. */
+function listFunctions(bytes: Uint8Array, offset: number, count: number): Uint8Array[] {
+  const functions = [];
+  while (functions.length < count) {
+    const [length, start] = readInteger(bytes, offset);
+    if (start + length > bytes.length || start - offset !== encodeInteger(length).length) break;
+    functions.push(bytes.subarray(start, (offset = start + length)));
+  }
+  return functions;
+}
+
+/** Whether no opcode follows the alignment at `index`. If omitted, it would precede `FUNCTION_END`. */
+function isLastInstruction(part: Uint8Array, index: number): boolean {
+  return readInteger(part, index + 1)[1] >= part.length;
 }
 
 export function encodeModule(module: Uint8Array): EncodedModule {
-  const bytes = module.subarray(0, findDataSection(module));
+  const bytes = module.subarray(0, findSection(module, DATA_SECTION_ID));
   const data = Array.from(module.subarray(bytes.length), (byte) =>
     byte < 0x7e ? String.fromCharCode(byte) : `~${byte.toString(16)}`,
   ).join("");
@@ -96,23 +127,40 @@ export function encodeModule(module: Uint8Array): EncodedModule {
   const streams = Array.from({ length: Position.Alignment }, (): unknown[] => []);
   let position = Position.Opcode;
   let opcode = 0;
-  for (const byte of bytes) {
-    const stream = streams[getStreamIndex(position)];
-    if (position === Position.Opcode) opcode = byte;
-    if (position !== Position.Alignment) {
-      stream?.push(symbols[byte]);
-    } else if (byte !== NATURAL_ALIGNMENTS[opcode - FIRST_LOAD_OPCODE]) {
-      stream?.push(ALIGNMENT_ESCAPE, symbols[byte]);
+  const encodeBytes = (part: Uint8Array) => {
+    for (const [index, byte] of part.entries()) {
+      const stream = streams[getStreamIndex(position)];
+      if (position === Position.Opcode) opcode = byte;
+      if (position !== Position.Alignment) {
+        stream?.push(symbols[byte]);
+      } else if (
+        byte !== NATURAL_ALIGNMENTS[opcode - FIRST_LOAD_OPCODE] ||
+        isLastInstruction(part, index)
+      ) {
+        stream?.push(ALIGNMENT_ESCAPE, symbols[byte]);
+      }
+      position = getNextPosition(position, opcode, byte);
     }
-    position = getNextPosition(position, opcode, byte);
+  };
+  const [, countOffset] = readInteger(bytes, findSection(bytes, CODE_SECTION_ID));
+  const [functionCount, codeOffset] = readInteger(bytes, countOffset);
+  encodeBytes(bytes.subarray(0, codeOffset));
+  let offset = codeOffset;
+  for (const body of listFunctions(bytes, codeOffset, functionCount)) {
+    encodeBytes(body);
+    streams[getStreamIndex(position)]?.push(FUNCTION_END);
+    position = Position.Opcode;
+    offset += encodeInteger(body.length).length + body.length;
   }
-  const dataOffset = bytes.length;
-  return { bytesByFrequency, streams: streams.map((stream) => stream.join("")), dataOffset, data };
+  encodeBytes(bytes.subarray(offset));
+  const texts = streams.map((stream) => stream.join(""));
+  return { bytesByFrequency, streams: texts, codeOffset, dataOffset: bytes.length, data };
 }
 
 export function decodeModule({
   bytesByFrequency,
   streams,
+  codeOffset,
   dataOffset,
   data,
 }: EncodedModule): Uint8Array<ArrayBuffer> {
@@ -126,6 +174,14 @@ export function decodeModule({
     const index = getStreamIndex(position);
     const stream = streams[index] as string;
     let offset = offsets[index] as number;
+    if (stream[offset] === FUNCTION_END) {
+      const prefix = encodeInteger(length - codeOffset);
+      bytes.copyWithin(codeOffset + prefix.length, codeOffset, length).set(prefix, codeOffset);
+      codeOffset = length += prefix.length;
+      offsets[index] = offset + 1;
+      position = Position.Opcode;
+      continue;
+    }
     let byte: number;
     if (position === Position.Alignment && stream[offset] !== ALIGNMENT_ESCAPE) {
       byte = NATURAL_ALIGNMENTS[opcode - FIRST_LOAD_OPCODE] as number;
