@@ -152,12 +152,9 @@ impl Engine {
                 return is_present;
             };
             let delegation = &delegations[index];
-            let (owner, contact_time) =
-                (delegation.owner, channels.get_writer_contact_time(delegation));
-            // A promotion counts as a contact at `start_time`.
+            let (owner, contact) = (delegation.owner, channels.find_confirmed_contact(delegation));
             let has_returned = !delegation.is_revoke_required
-                && contact_time > delegation.start_time
-                && now - contact_time < MAX_CONTACT_AGE;
+                && contact.is_some_and(|time| now - time < MAX_CONTACT_AGE);
             let is_overdue =
                 revoke.requests.is_some_and(|(first, _)| height >= first + REVOKE_RETRY_BLOCKS);
             delegations.schedule.set_held(index, has_returned && !is_overdue);

@@ -1,5 +1,7 @@
 //! An automatic revoke whose writers return before its deadline.
 
+use std::time::Duration;
+
 use leasehold_protocol::wire::ExecutorRequest;
 use leasehold_protocol::*;
 
@@ -37,6 +39,8 @@ fn run_with_pings<'a>(
 ) {
     for _ in 0..block_count {
         games.clone().into_iter().for_each(|game| game.send_ping(fixture));
+        fixture.advance_time(Duration::from_millis(100));
+        games.clone().into_iter().for_each(|game| game.send_ping(fixture));
         fixture.run_blocks(1);
     }
 }
@@ -66,10 +70,18 @@ fn continues_a_delegation_only_once_the_feed_shows_the_withdrawal() {
 }
 
 #[test]
+fn takes_no_input_that_the_network_held_back_for_the_return_of_a_writer() {
+    let (mut fixture, game) = start_revoked_match();
+    (0..3).for_each(|_| game.send_ping(&mut fixture));
+    fixture.run_blocks(5);
+    assert!(fixture.state.is_revoked(game.assignment.number));
+}
+
+#[test]
 fn ends_a_delegation_whose_owner_revokes_it_before_the_withdrawal_arrives() {
     let (mut fixture, mut game) = start_revoked_match();
     fixture.drops_relays = true;
-    game.send_ping(&mut fixture);
+    run_with_pings(&mut fixture, [&game], 1);
     fixture.submit(Body::Revoke(vec![game.assignment.number])).unwrap();
     (fixture.drops_relays, fixture.credit) = (false, 400);
     assert_eq!(fixture.apply(&mut game.writer, &[]), Err(Error::Ending(game.assignment.number)));

@@ -10,7 +10,7 @@ use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory, prefetch_r
 use leasehold_protocol::wire::{
     ChannelId, CloseReason, ExecutorResponse, MIN_REPORTED_IDLE_TIME, append_value, get_update_cost,
 };
-use leasehold_protocol::{GroupId, Time};
+use leasehold_protocol::{GroupId, Time, WRITER_SILENCE_TIMEOUT};
 
 use super::authorization::{Authorization, VerifiedToken};
 use super::channel_output::{BlockedChannels, Window};
@@ -19,6 +19,8 @@ pub(in crate::engine) use crate::engine::state::ids::ChannelAddress;
 pub use crate::engine::state::ids::ConnectionId;
 use crate::engine::state::ids::{DelegationIndex, GateIndex};
 
+/// Input that the network has held back arrives within this time.
+const MAX_BURST_TIME: Duration = Duration::from_millis(100);
 /// Above this much unsent output, a connection's requests wait.
 const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
 /// The same for output that waits for standbys. One stalled group's acknowledgements stay far
@@ -133,6 +135,8 @@ pub(in crate::engine) struct Connection {
     pub contact_time: Option<Time>,
     pub ping_time: Time,
     pub input_time: Time,
+    /// The first input after the last silence of `WRITER_SILENCE_TIMEOUT`.
+    resume_time: Time,
     pub timing: OutputTiming,
 }
 
@@ -165,10 +169,19 @@ impl Connection {
             .filter(|&time| time >= MIN_REPORTED_IDLE_TIME && self.backlog.is_empty())
     }
 
+    /// As `contact_time`, but ignores the burst that ends a silence. The client may have sent that at
+    /// the start of the silence, and still not hear this executor.
+    pub fn find_confirmed_contact(&self) -> Option<Time> {
+        self.contact_time.filter(|&time| time - self.resume_time >= MAX_BURST_TIME)
+    }
+
     #[inline]
     pub fn record_input(&mut self, byte_count: usize, now: Time) {
         self.received_bytes += byte_count as u64;
         self.read_work_bytes = 0;
+        if now - self.input_time >= WRITER_SILENCE_TIMEOUT {
+            self.resume_time = now;
+        }
         self.input_time = now;
         self.contact_time = self.contact_time.map(|_| now);
     }
