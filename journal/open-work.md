@@ -25,7 +25,6 @@ Read or seen once, without a case.
 - A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`), and a successor that was promoted under 4 s before a cut is revoked instead of moved (`prefers_move`).
 - Upload parts that go directly to the leader do not count as a sign of life (`confirm_transfer`).
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
-- A C timeout or a C# cancellation of `delegate` does not wait for the refund, which the ledger makes after 10 minutes.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).

@@ -6,8 +6,7 @@
 - **Cause.** `Lease::handle_tick` in `client-core` takes an executor for unreachable only after answers about its lease that span 1.2 s, and starts again when the last is older than `MAX_LEDGER_ANSWER_AGE`, 2 s.
   One such query is pending at a time, so a round trip above 2 s never qualifies. In the seed, the two queries took 4.9 s and 8.0 s. Each was repeated on another node every 0.9 s, which lengthened the queue.
   Bug 187 differs: there the handle does not notice the loss. Here it was `reconnecting` after 0.3 s.
-- **Open.** The rule keeps a client from blaming the executor for its own link. A queue that delays the ledger's answers by seconds delays the executor's too, so a longer age would report
-  executors that work, and an automatic revoke on a congested link can revert a match (bug 62). It would not have been enough in the seed either: the client sent no transaction from 30.0 s to 40.3 s,
-  and its last ones took 10 s to be answered. No change was tried. A fix must compare the executor's silence with the ledger's measured round trip, and keep repeated queries from filling the link.
-- **Workaround.** `revoke` by the owner or an administrator.
-- **Test.** The case `revokes/slow-ledger-answers-prevent-report` is expected to fail.
+- **Fix.** A late answer no longer restarts the observation. The first one postpones the report by 2 s, so that a client whose own link was cut gives its executor connection time to recover.
+  A false report on a congested link now costs less, because the executor [withdraws its revoke](../withdrawn-revoke.md) when the writer returns.
+- **Limit.** The report needs two answers, so round trips of 4.9 s and 8.0 s, as in the seed, still exceed the 15 s.
+- **Tests.** `reports_a_silent_executor_although_every_ledger_answer_is_late`, `postpones_its_report_after_an_outage_of_its_own_link`, and the case `revokes/slow-ledger-answers-prevent-report`.

@@ -1,0 +1,24 @@
+# The withdrawn revoke
+
+## The problem
+
+An automatic revoke gives a match one TTL for its final checkpoint. An outage of the clients revokes all matches at once, and the budget
+carries only 6 s of a round that may take 16 s. The rest reverted although their writers were back ([bug 288](bugs/bug-288-client-outage-reverts-overloaded-matches.md)).
+
+## The design
+
+- The ledger records whether only the executor has revoked a delegation. Any other revoke makes that final, and keeps its deadline.
+- A revoked delegation stops, as before, and continues only when the feed shows the withdrawal. So the deadline needs no new argument about the self-fence.
+- A withdrawal names a height, and so exactly the revokes that its executor has seen. A delayed copy cannot lift a later revoke.
+- The final checkpoint waits for 4 blocks after the first withdrawal. Then it is sent, so a lost withdrawal costs no more than the revoke did.
+- A move for silent writers that has had no credit yet is cancelled when they return. Otherwise every protected match would move, which takes a whole round.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A final checkpoint crosses the withdrawal | Forbidding the withdrawal once it is sent. A primary that leaves and returns does not know its old withdrawals, and the ledger refuses the ending `Revoked` without a revoke. | The checkpoint's ending is `Moved`. The ledger ends a revoked delegation anyway, and moves the other. |
+| Cost on a strict budget | A list costs a write per match: 20 s for 40,000. A bitmap would name delegations without paying for them. Withdrawing all and revoking the silent ones again restarts their deadline. | Ranges with exceptions. One that costs over 4 writes waits for more writers, until 9 blocks after the revoke. |
+| Evidence of a writer | Any input. Seed 111 of the simulator broke P4 with it: a cut ended in one direction, and released bytes from its start. A challenge with a nonce would wait behind a slow download. | Input that continues 100 ms after a silence, or a new connection. |
+
+On a strict budget, if about half of many matches return and their numbers alternate, the withdrawal costs a write per match of the smaller half, as the revoke does (bug 172).
