@@ -201,7 +201,13 @@ fn invert_snapshot_hash(bytes: &mut [u8]) {
         |offset: usize| u32::from_le_bytes(*bytes[offset..].first_chunk().unwrap()) as usize;
     let chunk_end = CHUNK_OFFSET + read_length(CHUNK_OFFSET - 8);
     let payload_end = PAYLOAD_OFFSET + read_length(PAYLOAD_OFFSET - 12);
-    bytes[payload_end - 1] ^= 1;
+    // The frame ends with the hash, and then the names of the tables.
+    let starts_names = |&offset: &usize| {
+        postcard::take_from_bytes::<Vec<&str>>(&bytes[offset..payload_end])
+            .is_ok_and(|(names, rest)| rest.is_empty() && names.contains(&"principal_keys"))
+    };
+    let names_offset = (PAYLOAD_OFFSET..payload_end).rev().find(starts_names).unwrap();
+    bytes[names_offset - 1] ^= 1;
     let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[PAYLOAD_OFFSET..payload_end]);
     bytes[PAYLOAD_OFFSET - 8..PAYLOAD_OFFSET].copy_from_slice(&checksum.to_le_bytes());
     let checksum = crc32fast::hash(&[&[0; 4], &bytes[CHUNK_OFFSET..chunk_end]].concat());
