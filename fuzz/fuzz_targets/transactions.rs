@@ -42,6 +42,7 @@ fn create_state() -> State {
     });
     let delegate = Body::Delegate(Delegate {
         private_prefixes: Default::default(),
+        public: Default::default(),
         name: "m".into(),
         keys: KeyList::new(["a", "b"]).unwrap(),
         operations: Default::default(),

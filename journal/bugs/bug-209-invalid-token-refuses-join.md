@@ -8,4 +8,4 @@
   Now `submit` queues such a transaction with the tokens that forbid it. The handle sends it after a linearizable poll that finds none of them valid, and rejects it unsent otherwise.
   A refresh in the background would have failed the first call, which no program repeats after `invalid`.
 - **Cost.** One read, only if the check fails at first. The handle's later transactions wait for it, and `submit` reports the refusal as a `Rejected` event.
-- **Tests.** `check_of_readable_ignores_a_closed_slot_and_an_expired_token`, `check_of_readable_accepts_the_first_transaction_after_another_client_closes_the_slot`, `client-core/tests/core/holds.rs`, and the case `privacy/closed-slot-still-refuses-created-key`.
+- **Tests.** None remain: the fix of bug 42 removed this check.

@@ -110,6 +110,9 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>Until the outcome, only the owner, and tokens that allow it, read its records under these.</summary>
     public IReadOnlyList<string> PrivatePrefixes { get; set; } = [];
 
+    /// <summary>Makes every other record private too, also later ones. With <see cref="PrivatePrefixes"/>, the default is the keys and the prefixes.</summary>
+    public KeySet? Public { get; set; }
+
     /// <summary>The hash that <see cref="Client.DeployProgramAsync"/> returned.</summary>
     public string? Program { get; set; }
 
@@ -163,6 +166,7 @@ public sealed class DelegateOptions : HandleOptions
         fields["temporary"] = Temporary;
         fields["remainders"] = Remainders.Select(remainder => remainder.ToFields());
         fields["private_prefixes"] = PrivatePrefixes;
+        fields["public"] = Public?.ToFields();
         fields["program"] = Program;
         fields["tick_ns"] = TickPeriod;
         fields["random_seed"] = RandomSeed;

@@ -54,6 +54,7 @@ export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
   keys: 0,
   prefixes: 0,
   privatePrefixes: 0,
+  public: 0,
   randomSeed: 0,
   reassign: 0,
   region: 0,

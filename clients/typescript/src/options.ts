@@ -76,6 +76,11 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   remainders?: readonly { prefix: string; target: string }[];
   /** Until the outcome, only the owner, and tokens that allow it, read its records under these. */
   privatePrefixes?: readonly string[];
+  /**
+   * Makes every other record private too, also those that the delegation gets later. With
+   * `privatePrefixes`, the default is `keys` and `prefixes`.
+   */
+  public?: readonly string[] | KeySet;
   /** The hash that `deployProgram` returned. */
   program?: string;
   /** The period of the program's timer, such as `1000 / 60`. It has none by default. */

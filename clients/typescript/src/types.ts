@@ -131,6 +131,12 @@ export interface DelegationInfo {
     remainders: readonly { prefix: string; target: string }[];
   } | null;
   privatePrefixes: readonly string[];
+  /** The other records are private too. The lists are empty unless `kind` is "listed". */
+  public: {
+    kind: "all" | "initial" | "listed";
+    keys: readonly string[];
+    prefixes: readonly string[];
+  };
 }
 
 export interface OutcomeEntry {

@@ -46,6 +46,7 @@ pub struct Delegation {
     /// Its records under these are private until the outcome, and `keys` omits those that the
     /// caller may not read.
     pub private_prefixes: Vec<String>,
+    pub public: PublicKeys,
     /// The number of the delegation that continues this one.
     pub successor: Option<u64>,
     /// The number of the first delegation with this name.
@@ -71,6 +72,23 @@ pub struct Delegation {
     pub program_error: Option<String>,
     /// Set if the name ended with this delegation.
     pub outcome: Option<Outcome>,
+}
+
+/// The records of a delegation that are public, unless they are under a private prefix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PublicKeys {
+    /// `all`; `initial`, for the keys and prefixes with which it started; or `listed`.
+    pub kind: String,
+    /// Empty unless `kind` is `listed`, as is `prefixes`.
+    pub keys: Vec<String>,
+    pub prefixes: Vec<String>,
+}
+
+impl From<&protocol::PublicKeys> for PublicKeys {
+    fn from(public: &protocol::PublicKeys) -> Self {
+        let protocol::KeySet { keys, prefixes } = public.get_list().cloned().unwrap_or_default();
+        Self { kind: public.get_name().to_owned(), keys, prefixes }
+    }
 }
 
 /// `returned` follows a final checkpoint. `reverted` has rolled back to the last committed one.
@@ -234,6 +252,7 @@ impl From<&DelegationInfo> for Delegation {
                 it.remainders.iter().map(|it| (it.prefix.clone(), it.target.clone())).collect()
             }),
             private_prefixes: info.private_prefixes.iter().map(str::to_owned).collect(),
+            public: (&info.public).into(),
             prefixes: info.prefixes.as_ref().map(|all| all.iter().map(str::to_owned).collect()),
             successor: match continuation {
                 Some(Continuation::Successor(successor)) => Some(successor.number.0),

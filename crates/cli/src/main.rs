@@ -34,6 +34,7 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
 enum Command {
     /// Play matches on a temporary cluster, kill an executor, and show each step.
     Demo,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, ChainId, Height, KeyList, KeyTable, NodeIndex, Placement, Query, SigningKey, Time,
+    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, Time,
     WatchFilter,
 };
 use slotmap::SlotMap;
@@ -20,7 +20,7 @@ use crate::orphans::Orphans;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
     ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Started, State, Target,
-    TokenConflict, TransactionBuffer, TransactionNumber,
+    TransactionBuffer, TransactionNumber,
 };
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
@@ -301,19 +301,6 @@ impl Core {
         handle.submit_transaction(&mut self.context, transaction, result)
     }
 
-    /// Queues a transaction that is sent only if the ledger shows that no token of `conflicts` is
-    /// valid. Otherwise it is rejected with the error of the first valid one.
-    pub fn hold_transaction(
-        &mut self,
-        now: Time,
-        id: HandleId,
-        transaction: &TransactionBuffer,
-        conflicts: Vec<TokenConflict>,
-    ) -> Result<TransactionNumber> {
-        self.update_handle(now, id, |handle, _| handle.hold_transaction(transaction, conflicts))
-            .unwrap_or_else(|| Err(Error::not_found("the handle")))
-    }
-
     /// Requests one `Snapshot` event, which `Closed` may preempt. The read
     /// [fails](CallResult::ReadFailed) if the handle starts to wait for a call that resumes it.
     pub fn request_read(&mut self, id: HandleId) -> Result<()> {
@@ -370,15 +357,9 @@ impl Core {
         self.handles.get(id)?.get_started()
     }
 
-    /// Returns the keys at the handle's last snapshot without those that it has released since, and
-    /// its delegation's private prefixes.
-    pub fn get_key_table(&self, id: HandleId) -> Option<(&KeyTable, &KeyList)> {
-        self.handles.get(id)?.get_key_table()
-    }
-
-    /// Returns a bit for each slot that the handle knows to be closed.
-    pub fn get_closed_slots(&self, id: HandleId) -> u64 {
-        self.handles.get(id).map_or(0, |handle| handle.closed_slots)
+    /// Its table has the keys of the last snapshot, without those that the handle has released since.
+    pub fn get_privacy(&self, id: HandleId) -> Option<leasehold_protocol::Privacy<'_>> {
+        self.handles.get(id)?.get_privacy()
     }
 
     pub fn get_close_reason(&self, id: HandleId) -> Option<&Error> {

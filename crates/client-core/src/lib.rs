@@ -25,7 +25,7 @@ mod transaction;
 
 pub use error::*;
 pub use event::*;
-pub use handle::{CallKind, Credential, Target, TokenConflict, TokenValidity};
+pub use handle::{CallKind, Credential, Target};
 pub use ledger::{Reply, Submitted};
 pub use network::{Action, ConnectionId, Peer};
 pub use options::*;

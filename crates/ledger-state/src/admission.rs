@@ -262,6 +262,7 @@ fn check_delegate_limits(request: &Delegate) -> Result<(), Error> {
     request.keys.check_distinct()?;
     check_limit("the number of prefixes", request.prefixes.len(), MAX_PREFIXES)?;
     check_limit("the number of private prefixes", request.private_prefixes.len(), MAX_PREFIXES)?;
+    request.public.iter().try_for_each(|set| leasehold_protocol::PublicKeys::check_list(set))?;
     let mut prefixes: Vec<_> = request.prefixes.iter().collect();
     prefixes.sort_unstable();
     if let Some([outer, inner]) =

@@ -56,6 +56,7 @@ pub struct Delegation {
     /// Whether the outcome has deleted the temporary records. `contents` still has their values.
     pub has_deleted_temporary: bool,
     pub locality: Locality,
+    pub public: leasehold_protocol::PublicKeys,
 }
 
 leasehold_protocol::define_layout!(Delegation {
@@ -65,6 +66,7 @@ leasehold_protocol::define_layout!(Delegation {
     ],
     skipped: [lineage, contents],
     added: [
+        public,
     ],
 });
 
@@ -146,6 +148,7 @@ impl Delegation {
             + temporary.count_text_bytes() as u64
             + deposits.iter().map(|it| RECORD_BYTES + it.target.len() as u64).sum::<u64>()
             + 2 * self.lineage.private_prefixes.get_text_bytes() as u64
+            + self.public.get_list().map_or(0, count_list_bytes)
             + SLOT_BYTES * self.slots.len() as u64
             + self.get_program_error().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
@@ -223,6 +226,7 @@ impl Delegation {
             }),
             temporary: with_keys.then(|| self.lineage.temporary.clone()),
             private_prefixes: self.lineage.private_prefixes.clone(),
+            public: self.public.clone(),
             group: None,
             standby: None,
             is_reserved: self.reserved_until.is_some(),
@@ -313,6 +317,10 @@ impl Delegation {
             versions: self.contents.get_versions().iter().map(unpack_version).collect(),
         }
     }
+}
+
+fn count_list_bytes(set: &leasehold_protocol::KeySet) -> u64 {
+    set.keys.iter().chain(&set.prefixes).map(|key| RECORD_BYTES + key.len() as u64).sum()
 }
 
 impl Row for Delegation {

@@ -104,4 +104,5 @@ define_rules! {
     hides_private_growth: Five,
     redacts_locked_keys: Five,
     protects_resumable_private_records: Five,
+    fixes_public_keys: Six,
 }

@@ -29,6 +29,8 @@ pub struct DelegationInfo {
     pub temporary: Option<crate::TemporaryRecords>,
     /// Its records under these are private until the outcome, and `keys` may then omit them.
     pub private_prefixes: KeyList,
+    /// Its other records are private too.
+    pub public: crate::PublicKeys,
     /// Present while a delegation with `Terms::has_standby` is active.
     pub group: Option<GroupInfo>,
     /// The name of the group's standby, while one is attached.
@@ -46,6 +48,7 @@ crate::define_layout!(DelegationInfo {
         committed_height, slots, end, keys, prefixes, temporary, private_prefixes, group, standby,
         is_reserved, program_error] region [],
     added: [
+        public,
     ],
 });
 

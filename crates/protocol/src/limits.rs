@@ -20,6 +20,8 @@ pub const MAX_RECORDS: usize = 1024;
 pub const MAX_DELEGATION_BYTES: usize = 512 * 1024;
 /// The prefixes that one delegation owns.
 pub const MAX_PREFIXES: usize = 16;
+/// The keys in a delegation's list of public ones, which may also have `MAX_PREFIXES` prefixes.
+pub const MAX_PUBLIC_KEYS: usize = 64;
 pub const MAX_SLOTS: usize = 64;
 /// The sum over all slots of one delegation.
 pub const MAX_SLOT_EPOCHS: usize = 1024;

@@ -303,10 +303,8 @@ export class Game {
   #assignSeat(player: Player, match: Match): void {
     const slot = match.playerNames.indexOf(player.name) + 1;
     const prefix = getMatchPrefix(match.name);
-    const readable = {
-      keys: [`${prefix}game`, SWORD_KEY],
-      prefixes: [`${prefix}seat/`, `${prefix}army/${String(slot)}/`],
-    };
+    const { keys, prefixes } = describePublicRecords(prefix);
+    const readable = { keys, prefixes: [...prefixes, `${prefix}army/${String(slot)}/`] };
     const token = match.handle.issueToken(slot, { mayCall: true, readable });
     player.seat = { match, slot, token };
     player.lobby = player.result = undefined;
@@ -326,6 +324,7 @@ export class Game {
         ...options,
         keys: [`${prefix}game`, ...keys],
         privatePrefixes: [`${prefix}army/`], // The ledger's public reads omit the armies.
+        public: describePublicRecords(prefix),
         temporary: [`${prefix}army/`], // The ledger deletes them, however the match ends.
         program: this.program,
         fuel: CALL_FUEL,
@@ -346,4 +345,8 @@ export class Game {
     });
     return match;
   }
+}
+
+function describePublicRecords(prefix: string): { keys: string[]; prefixes: string[] } {
+  return { keys: [`${prefix}game`, SWORD_KEY], prefixes: [`${prefix}seat/`] };
 }

@@ -190,7 +190,15 @@ await runCase(async () => {
       else if (choice < 6 && !replay) {
         const isFiltered = drawBoolean(0.4);
         const filter = isFiltered
-          ? { readable: { keys: [marker], prefixes: [`${prefix}1`] }, filterOnly: true }
+          ? {
+              readable: { keys: [marker], prefixes: [`${prefix}1`] },
+              filterOnly: true,
+              // A rule must name each hidden key that it may put.
+              rules: scope.rules.map(({ allow }) => ({
+                allow,
+                keys: [...fixedKeys, ...extraKeys, ...[0, 1, 2, 3].map((index) => prefix + index)],
+              })),
+            }
           : {};
         const token = owner.handle.issueToken(1 + drawInteger(2), { ...scope, ...filter });
         trackCall(

@@ -1,5 +1,6 @@
 // docs/delegations.md, Tokens: a key that a token's `readable` hides must not be public on the ledger. One is added by a
-// second client of the owner, and one is created under a partly private prefix. --control makes both private.
+// second client of the owner, and one is created under a partly private prefix. --control has private prefixes
+// for both, instead of a list of the public keys.
 import { Transaction, isControl, runCase } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 
@@ -10,6 +11,7 @@ await runCase({ ignoresRejections: true }, async () => {
     keys: ["table"],
     prefixes: ["match/"],
     privatePrefixes: isControl ? ["match/", "hand/"] : ["match/hand/"],
+    public: isControl ? undefined : ["table"],
   });
   const player = await (
     await cluster.connect()

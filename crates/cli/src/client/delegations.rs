@@ -35,6 +35,13 @@ pub struct DelegateArguments {
     /// delegation's records under this prefix from the ledger. It locks nothing.
     #[arg(long = "private", value_name = "PREFIX")]
     private_prefixes: Vec<String>,
+    /// Make every record private except this one and those of --public-prefix, also the records
+    /// that the delegation gets later. With --private, the default is its keys and prefixes.
+    #[arg(long = "public", value_name = "KEY")]
+    public_keys: Vec<String>,
+    /// As --public, for the records under this prefix.
+    #[arg(long = "public-prefix", value_name = "PREFIX")]
+    public_prefixes: Vec<String>,
     /// Repeating a name changes nothing, and prints its delegation [default: a random name]
     #[arg(long)]
     name: Option<String>,
@@ -180,6 +187,10 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
     }
     for prefix in arguments.private_prefixes {
         builder = builder.private(prefix);
+    }
+    let (keys, prefixes) = (arguments.public_keys, arguments.public_prefixes);
+    if keys.len() + prefixes.len() > 0 {
+        builder = builder.public(leasehold_protocol::KeySet { keys, prefixes });
     }
     for (wallet, pool, amount) in parse_payments(&arguments.payments.fees)? {
         builder = builder.fee(wallet, pool, amount);
@@ -348,6 +359,11 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
             .map(|prefixes| ("temporary", prefixes.join(" "))),
         (!delegation.private_prefixes.is_empty())
             .then(|| ("private", delegation.private_prefixes.join(" "))),
+        (delegation.public.kind == "listed").then(|| {
+            let prefixes = delegation.public.prefixes.iter().map(|prefix| format!("{prefix}*"));
+            let keys = delegation.public.keys.iter().cloned();
+            ("public", Vec::from_iter(keys.chain(prefixes)).join(" "))
+        }),
     ];
     format_rows(fields.into_iter().flatten().map(|(name, value)| [name.to_owned(), value]))
 }

@@ -95,6 +95,7 @@ impl Fixture {
             prefixes: Default::default(),
             temporary: Default::default(),
             private_prefixes: Default::default(),
+            public: Default::default(),
             program: None,
             affinity: None,
         });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_api::Base64;
-use leasehold_client::{Client, Delegation, Event, ReadOptions, Rule, TokenOptions, Transaction};
+use leasehold_client::{Client, Delegation, ReadOptions, Rule, TokenOptions, Transaction};
 use leasehold_cluster::NodeId;
 use leasehold_config::Profile;
 use leasehold_protocol::wire::encode_value;
@@ -278,129 +278,53 @@ fn secret_stays_private_through_a_failover_a_revert_and_a_restore() {
 }
 
 #[test]
-fn check_of_readable_covers_keys_that_are_added_before_and_after_a_token() {
+fn key_that_a_token_hides_is_private_whoever_adds_or_creates_it() {
     run_system_for(Duration::from_secs(60), add_rival, async |system| {
-        let game = start_match(&system.client, false).await?;
-        game.issue_token(1, &create_player_options())?;
-        game.add_keys(["m/private/eve/hand"]).await?;
-        let error = game.add_keys(["m/late"]).await.unwrap_err();
-        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
-
-        game.issue_token(1, &TokenOptions { is_filter_only: true, ..create_player_options() })?;
-        game.add_keys(["m/late"]).await?;
-        let error = game.issue_token(2, &create_player_options()).unwrap_err();
-        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
-        Ok(())
-    });
-}
-
-#[test]
-fn check_of_readable_covers_keys_that_another_handle_adds() {
-    run_system_for(Duration::from_secs(60), add_rival, async |system| {
-        let game = start_match(&system.client, false).await?;
-        let other = system.client.attach("match").slot(5).await?;
-        game.issue_token(1, &create_player_options())?;
-        let error = other.add_keys(["m/late"]).await.map(drop).unwrap_err();
-        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
-
-        game.issue_token(1, &TokenOptions { is_filter_only: true, ..create_player_options() })?;
-        other.add_keys(["m/late"]).await?;
-        drop(other);
-        let error = game.issue_token(2, &create_player_options()).unwrap_err();
-        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
-        Ok(())
-    });
-}
-
-#[test]
-fn check_of_readable_covers_keys_that_a_transaction_creates() {
-    run_system_for(Duration::from_secs(60), add_rival, async |system| {
-        let game =
-            system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
-        let events = system.client.create_event_stream();
-        let game = game.events(&events, 0).await?;
-        game.issue_token(1, &create_player_options())?;
-        game.apply(Transaction::new().put(HIDDEN, "1").add(PUBLIC, 1).delete("m/deck")).await?;
-        for transaction in [
-            Transaction::new().put("m/deck", "1"),
-            Transaction::new().add("m/deck", 1),
-            Transaction::new().transfer(PUBLIC, "m/deck", 1),
-        ] {
-            let buffer = transaction.resolve_for_executor(game.get_keys())?;
-            let submitted_number = game.submit(&buffer)?;
-            let rejection = loop {
-                if let (_, Event::Rejected { number, error }) = events.next_event().await
-                    && number == submitted_number
-                {
-                    break *error;
-                }
+        let anonymous = Reader::new(&system.get_profile(), None)?.client;
+        for (name, has_list) in [("listed", true), ("initial", false)] {
+            let [table, added, created] =
+                ["table", "added", "unit/1"].map(|key| format!("{name}/{key}"));
+            let builder =
+                system.client.delegate(name).keys([&table]).prefix(format!("{name}/unit/"));
+            let game = match has_list {
+                true => builder.public(table.clone()).await?,
+                false => builder.private(format!("{name}/unit/")).await?,
             };
-            for error in [rejection, game.apply(transaction).await.unwrap_err()] {
-                assert!(error.to_string().contains("hides \"m/deck\""), "{error}");
+            let options =
+                TokenOptions { readable: Some(table.clone().into()), ..Default::default() };
+            game.issue_token(1, &options)?;
+            let other = system.create_client("client")?.attach(name).slot(5).await?;
+            other.add_keys([&added]).await?;
+            let puts =
+                Transaction::new().put(&table, "1").put(&added, SECRET).put(&created, SECRET);
+            other.apply(puts).await?.committed().await?;
+            other.issue_token(2, &options)?;
+            let records = anonymous.read([&table, &added, &created]).await?;
+            let is_private = |key: &String| records.get_record(key).unwrap().is_private;
+            assert_eq!([&table, &added, &created].map(is_private), [false, true, true], "{name}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn refuses_a_token_that_hides_a_key_which_can_be_public() {
+    run_system_for(Duration::from_secs(60), add_rival, async |system| {
+        let delegate = |name: &str| system.client.delegate(name).keys([format!("{name}/table")]);
+        for (name, builder, expected) in [
+            ("a", delegate("a"), "other keys of the delegation"),
+            ("b", delegate("b").prefix("b/unit/").private("b/unit/1"), "keys under \"b/unit/\""),
+            ("c", delegate("c").public(["c/table", "c/late"]), "hides \"c/late\""),
+            ("d", delegate("d").private("d/1").public(KeySet::from_prefix("")), "other keys"),
+        ] {
+            let readable = Some(format!("{name}/table").into());
+            let options = TokenOptions { readable, ..Default::default() };
+            for game in [builder.await?, system.client.attach(name).slot(5).await?] {
+                let error = game.issue_token(1, &options).unwrap_err();
+                assert!(error.to_string().contains(expected), "{error}");
+                game.issue_token(1, &TokenOptions { is_filter_only: true, ..options.clone() })?;
             }
         }
-        let state = game.read().await?;
-        assert_eq!((state.sequence.0, state.get_value("m/deck")), (1, None));
-        game.finish(Transaction::new().put("m/deck", "1")).await?;
-        Ok(())
-    });
-}
-
-#[test]
-fn check_of_readable_lets_a_transaction_create_a_key_once_the_slot_is_closed() {
-    run_system_for(Duration::from_secs(60), add_rival, async |system| {
-        let game =
-            system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
-        let game = game.await?;
-        game.issue_token(1, &create_player_options())?;
-        game.close_slots([1]).await?;
-        game.apply(Transaction::new().put("m/deck", "1")).await?;
-        Ok(())
-    });
-}
-
-#[test]
-fn check_of_readable_accepts_the_first_transaction_after_another_client_closes_the_slot() {
-    run_system_for(Duration::from_secs(60), add_rival, async |system| {
-        let game =
-            system.client.delegate("match").keys([PUBLIC]).prefix("m/").private("m/private/");
-        let game = game.await?;
-        let other = system.create_client("client")?.attach("match").slot(5).await?;
-        game.issue_token(1, &create_player_options())?;
-        game.issue_token(2, &create_player_options())?;
-        other.close_slots([1]).await?;
-        let error = game.apply(Transaction::new().put("m/deck", "1")).await.unwrap_err();
-        assert!(error.to_string().contains("hides \"m/deck\""), "{error}");
-
-        other.close_slots([2]).await?;
-        let creation = game.apply(Transaction::new().put("m/deck", "1"));
-        let successor = game.apply(Transaction::new().add(PUBLIC, 1));
-        assert_eq!((creation.await?.sequence.0, successor.await?.sequence.0), (1, 2));
-        Ok(())
-    });
-}
-
-#[test]
-fn check_of_readable_ignores_a_closed_slot_and_an_expired_token() {
-    run_system_for(Duration::from_secs(60), add_rival, async |system| {
-        let game = start_match(&system.client, false).await?;
-        game.issue_token(1, &create_player_options())?;
-        game.issue_token(2, &create_player_options())?;
-        game.close_slots([1]).await?;
-        let error = game.add_keys(["m/late"]).await.unwrap_err();
-        assert!(error.to_string().contains("hides \"m/late\""), "{error}");
-        let other = system.create_client("client")?.attach("match").slot(5).await?;
-        other.close_slots([2]).await?;
-        game.add_keys(["m/late"]).await?;
-
-        let mut options = create_player_options();
-        options.readable.as_mut().unwrap().keys.push("m/late".into());
-        game.issue_token(3, &TokenOptions { validity: Duration::from_millis(400), ..options })?;
-        let expiry_height = system.client.get_height().await? + 15;
-        while system.client.get_height().await? < expiry_height {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-        game.add_keys(["m/later"]).await?;
         Ok(())
     });
 }
@@ -458,6 +382,12 @@ fn command_line_declares_reads_and_filters_private_records() {
         let listing = rival.run_json(&format!("list m/ --token {}", token.trim()));
         let [record] = &listing["records"].as_array().unwrap()[..] else { panic!("{listing}") };
         assert_eq!(record["value"], "YWNl");
+
+        let delegation = owner.run_json("delegate n/a n/b n/c/1 --public n/a --public-prefix n/c/");
+        let expected = json!({ "kind": "listed", "keys": ["n/a"], "prefixes": ["n/c/"] });
+        assert_eq!(delegation["public"], expected);
+        let records = rival.run_json("get n/a n/b n/c/1")["records"].clone();
+        assert_eq!([0, 1, 2].map(|index| records[index]["private"] == true), [false, true, false]);
         Ok(())
     });
 }

@@ -73,9 +73,7 @@ impl Handle {
     fn advance_active(&mut self, context: &mut Context, assignment: Assignment) -> bool {
         let (now, member) = (context.environment.now, self.get_member());
         self.continue_revoke(context);
-        self.reject_conflicts(context);
-        let is_holding = self.outcomes.pipeline.holds.has_unconfirmed();
-        if self.continue_resumes(context) || is_holding {
+        if self.continue_resumes(context) {
             self.start_poll(context);
         }
         let awaited_checkpoint = self.outcomes.get_awaited_checkpoint();
@@ -91,7 +89,6 @@ impl Handle {
             let is_silent = context.executors.check_unproven_link(now, channel.address.connection);
             if condition == Some(Condition::Healthy) && is_silent != Some(true) {
                 return is_limited
-                    || is_holding
                     || is_silent.is_some()
                     || !self.calls.queue.is_empty()
                     || awaited_checkpoint.is_some()

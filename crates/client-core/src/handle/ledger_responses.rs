@@ -79,14 +79,8 @@ impl Handle {
     fn handle_poll(&mut self, context: &mut Context, height: Height, info: Option<DelegationInfo>) {
         let number = self.outcomes.delegation;
         self.requests.raise_poll_height(height + 1);
-        self.closed_slots |= info.as_ref().map_or(0, |info| info.terms.closed_slots);
         if let Some(confirmation) = self.requests.pending_confirmation {
             self.requests.confirmation = confirmation;
-            // An ended delegation lacks the slots that were closed on its successor.
-            if info.as_ref().is_some_and(|info| info.end.is_none()) {
-                let holds = &mut self.outcomes.pipeline.holds;
-                holds.confirm_conflicts(confirmation.last_transaction, height, self.closed_slots);
-            }
         }
         // After the end, a revoke can only cancel a reservation. The handle sends no resume until a
         // poll shows that reservation as ended, and with it the final `revoke_height`.
@@ -115,6 +109,7 @@ impl Handle {
             (&Phase::Locating { is_exact }, Some(info)) => {
                 self.requests.poll_height = Some(height);
                 self.private_prefixes = info.private_prefixes.clone();
+                self.public = info.public.clone();
                 match get_continuation(&info) {
                     None => self.start_delegation(context, info.assignment),
                     Some(Continuation::Successor(successor)) if !is_exact => {

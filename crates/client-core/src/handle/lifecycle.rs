@@ -71,7 +71,7 @@ impl Handle {
             has_all_updates: false,
             created: None,
             private_prefixes: Default::default(),
-            closed_slots: 0,
+            public: Default::default(),
             connection_state: ConnectionState::Connected,
             credential,
             options,
@@ -85,6 +85,7 @@ impl Handle {
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
                 handle.private_prefixes = delegate.private_prefixes.clone();
+                handle.public = leasehold_protocol::PublicKeys::from_request(&delegate);
                 let (key, queued_at) = (key.clone(), context.environment.now);
                 let request = DelegateRequest {
                     member,
@@ -139,10 +140,8 @@ impl Handle {
     pub(super) fn start_poll(&mut self, context: &mut Context) {
         let pipeline = &self.outcomes.pipeline;
         let has_waiting_work = pipeline.get_unapplied_count() > 0 || !self.reads.is_empty();
-        let is_active = matches!(self.phase, Phase::Active { .. });
-        let needs_confirmation = self.has_unconfirmed_call()
-            || (is_active && pipeline.holds.has_unconfirmed())
-            || (has_waiting_work && self.get_idle_end().is_some());
+        let needs_confirmation =
+            self.has_unconfirmed_call() || (has_waiting_work && self.get_idle_end().is_some());
         let last_transaction = needs_confirmation.then(|| pipeline.get_last_number());
         self.requests.start_poll(context, self.get_member(), last_transaction);
     }

@@ -13,7 +13,6 @@ mod channel;
 mod due_work;
 mod executor_responses;
 mod group;
-mod holds;
 mod ledger_responses;
 mod lifecycle;
 mod outcomes;
@@ -32,7 +31,6 @@ pub use calls::CallKind;
 use calls::Calls;
 use channel::{Channel, OpenChannel};
 use group::KnownGroup;
-pub use holds::{TokenConflict, TokenValidity};
 use leasehold_protocol::limits::{MAX_OPERATION_BYTES, MAX_RESULT_BYTES};
 use leasehold_protocol::{
     self as protocol, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId, KeyList,
@@ -125,8 +123,7 @@ pub(crate) struct Handle {
     /// The delegation that its `Delegate` transaction has created.
     created: Option<DelegationNumber>,
     private_prefixes: KeyList,
-    /// Those of the last poll, with a bit for each slot.
-    pub closed_slots: u64,
+    public: protocol::PublicKeys,
     credential: Credential,
     pub options: HandleOptions,
 }
@@ -193,19 +190,6 @@ impl Handle {
         }
         let number = self.outcomes.pipeline.push(transaction, result);
         self.send_transactions(context);
-        Ok(number)
-    }
-
-    /// See [`Core::hold_transaction`](crate::Core::hold_transaction).
-    pub fn hold_transaction(
-        &mut self,
-        transaction: &TransactionBuffer,
-        conflicts: Vec<TokenConflict>,
-    ) -> Result<TransactionNumber> {
-        self.admit_transaction(transaction.as_bytes().len(), None)?;
-        let pipeline = &mut self.outcomes.pipeline;
-        let number = pipeline.push(transaction, None);
-        conflicts.into_iter().for_each(|conflict| pipeline.holds.add_conflict(number, conflict));
         Ok(number)
     }
 
@@ -290,9 +274,13 @@ impl Handle {
         self.credential.get_owner_key().zip(created)
     }
 
-    pub fn get_key_table(&self) -> Option<(&KeyTable, &KeyList)> {
+    pub fn get_privacy(&self) -> Option<protocol::Privacy<'_>> {
         let Startup::Complete(table) = &self.startup else { return None };
-        Some((table, &self.private_prefixes))
+        Some(protocol::Privacy {
+            private_prefixes: &self.private_prefixes,
+            public: &self.public,
+            table,
+        })
     }
 
     pub fn get_standby(&self) -> Option<&str> {
@@ -346,9 +334,6 @@ impl Handle {
 
     #[inline]
     fn send_transactions(&mut self, context: &mut Context) {
-        if !self.outcomes.pipeline.holds.is_empty() {
-            self.reject_conflicts(context);
-        }
         if let Some(channel) = self.phase.get_open_channel() {
             channel.send_transactions(context, &mut self.outcomes.pipeline);
         }

@@ -8,7 +8,6 @@ use std::ops::Range;
 use leasehold_protocol::KeyPreamble;
 use smallvec::SmallVec;
 
-use super::holds::Holds;
 use crate::{Error, HandleOptions, Result, TransactionBuffer, TransactionNumber};
 
 /// The transaction number, the length of the operations, and the length of the result.
@@ -90,7 +89,6 @@ pub(super) struct Pipeline {
     last_committed: TransactionNumber,
     /// The preambles of the applied transactions that release keys, until the handle takes them.
     pub releases: Vec<u8>,
-    pub holds: Holds,
 }
 
 fn record_releases(output: &mut Vec<u8>, transaction: &[u8]) {
@@ -124,7 +122,6 @@ impl Pipeline {
             last_applied: 0,
             last_committed: 0,
             releases: Vec::new(),
-            holds: Holds::default(),
         }
     }
 
@@ -243,9 +240,6 @@ impl Pipeline {
             return None;
         }
         let entry = Entry::decode(&self.log[self.unsent..]);
-        if self.holds.is_held(entry.number) {
-            return None;
-        }
         self.unsent += entry.get_length();
         self.in_flight_count += 1;
         Some((self.slot_count + u64::from(self.in_flight_count), entry))
@@ -344,7 +338,6 @@ impl Pipeline {
         let entry = Entry::decode(&self.log[self.head - length..]);
         let number = entry.number;
         self.has_finish &= entry.result.is_none();
-        self.holds.remove_conflicts(number);
         self.release_log(self.head);
         Some(number)
     }
@@ -371,7 +364,6 @@ impl Pipeline {
         // A finish is the last transaction, so it is lost if any is.
         self.has_finish &= first > self.last_number;
         self.log.truncate(self.unapplied);
-        self.holds.remove_conflicts(self.last_number);
         self.unapplied_count = 0;
         self.take_uncommitted();
         self.rewind();

@@ -480,12 +480,12 @@ fn includes_a_changed_key_that_follows_the_last_snapshot_in_a_conflict() {
 #[test]
 fn removes_a_key_from_the_table_once_its_release_is_applied() {
     let (mut fixture, handles) = open_handles(1, 0, false);
-    let keys = fixture.core.get_key_table(handles[0]).unwrap().0.get_keys().clone();
+    let keys = fixture.core.get_privacy(handles[0]).unwrap().table.get_keys().clone();
     let release = leasehold_client_core::Transaction::new().release("count");
     let buffer = release.resolve_for_executor(&keys).unwrap();
     fixture.core.submit_transaction(handles[0], &buffer, None).unwrap();
     let count_keys =
-        |fixture: &Fixture| fixture.core.get_key_table(handles[0]).unwrap().0.get_keys().len();
+        |fixture: &Fixture| fixture.core.get_privacy(handles[0]).unwrap().table.get_keys().len();
     assert_eq!(count_keys(&fixture), 1);
     acknowledge_run(&mut fixture, 0, 1, 1);
     assert_eq!(count_keys(&fixture), 0);

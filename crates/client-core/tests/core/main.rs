@@ -5,7 +5,6 @@ mod delegate_batches;
 mod failover;
 mod fixture;
 mod handles;
-mod holds;
 mod orphans;
 mod reachability;
 mod reconnects;

@@ -45,6 +45,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
         standby: None,
         prefixes: None,
         private_prefixes: KeyList::default(),
+        public: Default::default(),
         region: None,
     };
     fixture.delegations.insert(number, info);

@@ -106,6 +106,9 @@ fn describe_delegation(
     for prefix in arguments.take_or::<Vec<String>>("private_prefixes", Vec::new())? {
         builder = builder.private(prefix);
     }
+    if let Some(keys) = arguments.take::<Option<leasehold_client::KeySet>>("public")? {
+        builder = builder.public(keys);
+    }
     apply_options!(builder, arguments, {
         "transaction" => transaction,
         "duration_ms" => duration,

@@ -23,7 +23,8 @@ convert_structs! {
     Assignment { number, origin, lease, start_height }
     DelegationInfo {
         assignment, name, owner, executor, terms, revoke_height, committed_sequence,
-        committed_height, slots, end, keys, prefixes, temporary, private_prefixes, standby,
+        committed_height, slots, end, keys, prefixes, temporary, private_prefixes, public,
+        standby,
         is_reserved, region, program_error,
     }
     End { height, is_reverted, reason, continuation }
@@ -49,6 +50,13 @@ impl ToValue for Terms {
             map! { hash: program.hash.to_string(), tick_ms, tick_ns: program.tick_period_ns, random_seed, fuel: program.fuel_limit }
         });
         map! { end_height, checkpoint_interval_ms, weight, closed_slots, program }
+    }
+}
+
+impl ToValue for protocol::PublicKeys {
+    fn to_value(&self) -> Value {
+        let protocol::KeySet { keys, prefixes } = self.get_list().cloned().unwrap_or_default();
+        map! { kind: self.get_name(), keys, prefixes }
     }
 }
 

@@ -35,6 +35,7 @@ pub struct NewDelegation {
     prefixes: Vec<String>,
     temporary: TemporaryRecords,
     private_prefixes: Vec<String>,
+    public: Option<std::sync::Arc<crate::KeySet>>,
     terms: LockTerms,
     placement: Placement,
     duration: Duration,
@@ -66,6 +67,7 @@ impl Client {
             prefixes: Vec::new(),
             temporary: TemporaryRecords::default(),
             private_prefixes: Vec::new(),
+            public: None,
             terms: LockTerms::default(),
             placement: Placement::default(),
             duration: Duration::from_secs(30 * 60),
@@ -250,6 +252,13 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Makes every record outside `keys` private too, also those that the delegation gets later.
+    /// With [`private`](Self::private), the default is its initial keys and its prefixes.
+    pub fn public(mut self, keys: impl Into<crate::KeySet>) -> Self {
+        self.subject.public = Some(keys.into().into());
+        self
+    }
+
     /// Sets the transaction that runs on the ledger atomically with the lock. It may also name
     /// records outside [`keys`](Self::keys), which stay unlocked.
     pub fn transaction(mut self, transaction: Transaction) -> Self {
@@ -421,6 +430,7 @@ impl NewDelegation {
             prefixes,
             temporary: self.temporary.clone(),
             private_prefixes: KeyList::new(&self.private_prefixes)?,
+            public: self.public.clone(),
             placement: self.placement.clone(),
             duration_blocks: count_blocks(self.duration),
             checkpoint_interval_ms,

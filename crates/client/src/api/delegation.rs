@@ -8,19 +8,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{
-    self as protocol, Access, Body, DelegationNumber, KeyList, KeyPreamble, KeyTable, Placement,
-    RecordIndex, Sequence, SlotIndex, TokenOptions, check_limit,
+    self as protocol, Access, Body, DelegationNumber, KeyList, Placement, RecordIndex, Sequence,
+    SlotIndex, TokenOptions, check_limit,
 };
 use tokio::sync::oneshot;
 
-use super::readable::ReadableCheck;
 use crate::driver::{Driver, StreamId, receive_result};
 use crate::{
     Client, Committed, ConnectionState, Error, HandleOptions, Result, Rollback, Started, State,
     Transaction, TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::find_key;
-use leasehold_client_core::{CallKind, Credential, HandleId, Target, TokenConflict, TokenValidity};
+use leasehold_client_core::{CallKind, Credential, HandleId, Target};
 
 /// A timeout that ends during a download is extended in steps of this length.
 const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,18 +40,14 @@ pub struct Delegation {
 struct Registration {
     client: Client,
     id: HandleId,
-    /// Set once the handle has opened, and then counted in the driver's `ReadableChecks`.
-    origin: Option<DelegationNumber>,
+    has_opened: bool,
     /// The `may_report` of the tokens that the handle issues.
     allows_player_reports: bool,
 }
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.client.driver.release_handle(self.id, self.origin.is_some());
-        self.origin
-            .into_iter()
-            .for_each(|it| self.client.driver.lock_readable_checks().remove_handle(it));
+        self.client.driver.release_handle(self.id, self.has_opened);
     }
 }
 
@@ -95,12 +90,9 @@ impl Delegation {
     ) -> Result<Self> {
         let (id, opened) = client.driver.open_handle(target, credential, options, stream);
         let driver = client.driver.clone();
-        let mut registration = Registration { client, id, origin: None, allows_player_reports };
+        let mut registration = Registration { client, id, has_opened: false, allows_player_reports };
         let snapshot = receive_result(opened).await?;
-        let started = driver.update_core(|core, _| core.get_started(id));
-        let origin = started.expect("an opened handle has started").assignment.origin;
-        driver.lock_readable_checks().add_handle(origin);
-        registration.origin = Some(origin);
+        registration.has_opened = true;
         Ok(Self { driver, id, snapshot, registration: Arc::new(registration) })
     }
 
@@ -148,8 +140,7 @@ impl Delegation {
     /// transactions that a task submits before it yields share one write per connection.
     #[inline]
     pub fn submit(&self, transaction: &TransactionBuffer) -> Result<TransactionNumber> {
-        let conflicts = self.list_token_conflicts(transaction)?;
-        self.get_driver().submit_transaction(self.get_id(), transaction, None, conflicts)
+        self.get_driver().submit_transaction(self.get_id(), transaction, None)
     }
 
     /// Applies a last transaction and hands the records back, atomically. Completes when they are
@@ -177,7 +168,7 @@ impl Delegation {
         transaction: &TransactionBuffer,
         result: &[u8],
     ) -> Result<TransactionNumber> {
-        self.get_driver().submit_transaction(self.get_id(), transaction, Some(result), Vec::new())
+        self.get_driver().submit_transaction(self.get_id(), transaction, Some(result))
     }
 
     /// Requests a checkpoint of the submitted transactions ahead of the interval.
@@ -292,13 +283,13 @@ impl Delegation {
         }
         let mut scope = options.to_scope()?;
         scope.may_report = self.registration.allows_player_reports;
-        let (client, origin) = (self.get_client(), self.get_placement().assignment.origin);
-        let token = client.sign_token(Access::Writer { origin, slot, scope }, options.validity)?;
-        let valid_until_height = client.estimate_height_after(options.validity);
-        self.use_readable_check(|check, keys| {
-            check.add_token(TokenValidity { slot, valid_until_height }, options, keys)
-        })?;
-        Ok(token)
+        if let Some(readable) = options.get_checked_readable() {
+            self.driver.update_core(|core, _| {
+                core.get_privacy(self.id).expect("the handle has opened").check_readable(readable)
+            })?;
+        }
+        let origin = self.get_placement().assignment.origin;
+        self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
 
     /// Signs a token with which [`Client::join`] reads and subscribes to the applied state.
@@ -316,11 +307,7 @@ impl Delegation {
             Ok::<u64, protocol::Error>(bits | 1 << slot)
         })?;
         let body = Body::CloseSlots { delegation: self.get_number(), slots };
-        self.get_client().submit_for_one(body).await?;
-        self.use_readable_check(|check, _| {
-            check.remove_invalid_tokens(protocol::Height::ZERO, slots);
-            Ok(())
-        })
+        self.get_client().submit_for_one(body).await
     }
 
     fn track_transaction(
@@ -339,12 +326,8 @@ impl Delegation {
         buffer: Result<&TransactionBuffer>,
         result: Option<&[u8]>,
     ) -> impl Future<Output = Result<Applied>> + use<> {
-        let ticket = buffer.and_then(|buffer| {
-            // A finish makes every record public.
-            let conflicts =
-                result.map_or_else(|| self.list_token_conflicts(buffer), |_| Ok(Vec::new()))?;
-            self.get_driver().track_transaction(self.get_id(), buffer, result, conflicts)
-        });
+        let ticket = buffer
+            .and_then(|buffer| self.get_driver().track_transaction(self.get_id(), buffer, result));
         let registration = self.registration.clone();
         async move {
             let ticket = ticket?;
@@ -381,31 +364,6 @@ impl Delegation {
             }
             delay = DOWNLOAD_CHECK_INTERVAL;
         }
-    }
-
-    /// Returns the tokens of this client that hide a public record which `transaction` can create.
-    #[inline]
-    fn list_token_conflicts(&self, transaction: &TransactionBuffer) -> Result<Vec<TokenConflict>> {
-        let encoding = transaction.as_bytes();
-        if !KeyPreamble::is_present(encoding) {
-            return Ok(Vec::new());
-        }
-        self.use_readable_check(|check, keys| check.list_conflicts(encoding, keys))
-    }
-
-    /// `action` also gets the keys of the last snapshot, and the private prefixes.
-    pub(super) fn use_readable_check<T: Default>(
-        &self,
-        action: impl FnOnce(&mut ReadableCheck, (&KeyTable, &KeyList)) -> Result<T>,
-    ) -> Result<T> {
-        let origin = self.registration.origin.expect("an opened handle has an origin");
-        let mut checks = self.driver.lock_readable_checks();
-        self.driver.update_core(|core, _| {
-            let Some(keys) = core.get_key_table(self.id) else { return Ok(T::default()) };
-            let check = checks.get_check(origin);
-            check.remove_invalid_tokens(core.get_height(), core.get_closed_slots(self.id));
-            action(check, keys)
-        })
     }
 
     pub(super) fn check_admission(&self) -> Result<()> {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::{
-    self as protocol, AddKeys, AdditionStatus, Answer, Body, Continuation, DelegationInfo,
-    DelegationNumber, Effect, End, Height, KeyList, Query,
+    self as protocol, AddKeys, AdditionStatus, Answer, Body, Continuation, DelegationNumber,
+    Effect, End, KeyList, Query,
 };
 
 use crate::{
@@ -144,7 +144,6 @@ impl AdditionBuilder {
         let Self { delegation: handle, keys, terms, request_id } = self;
         let EncodedLock { keys, unlocked_keys, operations, refunds } =
             terms.encode(&keys?, &KeyList::default())?;
-        check_readable(&handle, &keys).await?;
         // A closed handle could not read the keys. After a final end the ledger only repeats a result.
         handle.check_admission().or_else(|it| if is_final_end(&it) { Ok(()) } else { Err(it) })?;
         let (delegation, added_keys) = (handle.get_number(), keys.clone());
@@ -157,12 +156,7 @@ impl AdditionBuilder {
             return Err(Error::unexpected_response());
         };
         let addition = (delegation, addition_count);
-        let state = wait_for_addition(&handle, addition, &added_keys, is_repetition).await?;
-        handle.use_readable_check(|check, (table, _)| {
-            check.added_table = Some(table.clone());
-            Ok(())
-        })?;
-        Ok(state)
+        wait_for_addition(&handle, addition, &added_keys, is_repetition).await
     }
 }
 
@@ -235,30 +229,6 @@ async fn wait_for_addition(
         }
         client.driver.sleep_until(client.driver.read_clock() + delay).await;
         delay = MAX_POLL_DELAY.min(delay * 2);
-    }
-}
-
-/// Only the ledger knows whether a token has expired, or whether any process has closed its slot.
-async fn check_readable(handle: &Delegation, keys: &KeyList) -> Result<()> {
-    if handle
-        .use_readable_check(|check, (_, private)| check.check_added_keys(keys, private))
-        .is_ok()
-    {
-        return Ok(());
-    }
-    let (height, info) = read_latest_info(handle).await?;
-    let closed_slots = info.map_or(0, |info| info.terms.closed_slots);
-    handle.use_readable_check(|check, (_, private)| {
-        check.remove_invalid_tokens(height, closed_slots);
-        check.check_added_keys(keys, private)
-    })
-}
-
-async fn read_latest_info(handle: &Delegation) -> Result<(Height, Option<DelegationInfo>)> {
-    let query = Query::DelegationByOrigin(handle.get_placement().assignment.origin);
-    match handle.get_client().query(query, ReadOptions::default()).await? {
-        (height, Answer::Delegations(mut found)) => Ok((height, found.pop().flatten())),
-        _ => Err(Error::unexpected_response()),
     }
 }
 

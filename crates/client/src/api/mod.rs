@@ -8,7 +8,6 @@ mod keys;
 mod programs;
 mod quota;
 mod read;
-mod readable;
 mod stream;
 mod unopened;
 
@@ -18,5 +17,4 @@ pub use delegation::*;
 pub use feed::*;
 pub use keys::AdditionBuilder;
 pub use read::*;
-pub(crate) use readable::ReadableChecks;
 pub use stream::*;

@@ -28,13 +28,12 @@ use tokio::sync::{mpsc, oneshot};
 use waiters::{Stream, Waiters};
 pub(crate) use waiters::{StreamId, Ticket};
 
-use crate::api::ReadableChecks;
 use crate::{
     Error, HandleOptions, ReadOptions, RequestOptions, Result, TaggedEvent, TransactionBuffer,
     TransactionNumber,
 };
 use leasehold_client_core::{
-    CallResult, Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target, TokenConflict,
+    CallResult, Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target,
 };
 
 const WATCH_QUEUE_BLOCKS: usize = 64;
@@ -42,7 +41,6 @@ const WATCH_QUEUE_BLOCKS: usize = 64;
 pub(crate) struct Driver {
     shared: Mutex<Shared>,
     /// It is locked before `shared`.
-    readable_checks: Mutex<ReadableChecks>,
     node_count: usize,
 }
 
@@ -91,15 +89,11 @@ impl Driver {
             streams: SlotMap::default(),
             full_stream_count: 0,
         });
-        Self { shared, readable_checks: Mutex::default(), node_count: config.node_count }
+        Self { shared, node_count: config.node_count }
     }
 
     pub fn get_node_count(&self) -> usize {
         self.node_count
-    }
-
-    pub fn lock_readable_checks(&self) -> MutexGuard<'_, ReadableChecks> {
-        self.readable_checks.lock().expect("no holder panics")
     }
 
     pub fn read_clock(&self) -> Time {
@@ -276,9 +270,8 @@ impl Driver {
         id: HandleId,
         transaction: &TransactionBuffer,
         result: Option<&[u8]>,
-        conflicts: Vec<TokenConflict>,
     ) -> Result<TransactionNumber> {
-        self.submit_locked(&mut self.lock(), id, transaction, result, conflicts)
+        self.submit_locked(&mut self.lock(), id, transaction, result)
     }
 
     pub fn track_transaction(
@@ -286,10 +279,9 @@ impl Driver {
         id: HandleId,
         transaction: &TransactionBuffer,
         result: Option<&[u8]>,
-        conflicts: Vec<TokenConflict>,
     ) -> Result<Ticket> {
         let mut shared = self.lock();
-        let number = self.submit_locked(&mut shared, id, transaction, result, conflicts)?;
+        let number = self.submit_locked(&mut shared, id, transaction, result)?;
         Ok(shared.waiters[id].create_ticket(number))
     }
 
@@ -300,14 +292,10 @@ impl Driver {
         id: HandleId,
         transaction: &TransactionBuffer,
         result: Option<&[u8]>,
-        conflicts: Vec<TokenConflict>,
     ) -> Result<TransactionNumber> {
         if shared.full_stream_count > 0 && shared.waiters[id].has_full_stream(&shared.streams) {
             let reason = "the handle's event stream is full of unread events".to_owned();
             return Err(protocol::Error::Overloaded { reason, retry_after_ms: 0 }.into());
-        }
-        if !conflicts.is_empty() {
-            return shared.hold_transaction(id, transaction, conflicts);
         }
         let number = shared.core.submit_transaction(id, transaction, result)?;
         shared.perform_actions();
@@ -381,19 +369,6 @@ impl Shared {
             #[cfg(feature = "native")]
             Platform::Native(_) => native::read_clock(),
         }
-    }
-
-    /// Leaves the core's outputs to the next update, because the caller may still create a ticket.
-    #[cold]
-    fn hold_transaction(
-        &mut self,
-        id: HandleId,
-        transaction: &TransactionBuffer,
-        conflicts: Vec<TokenConflict>,
-    ) -> Result<TransactionNumber> {
-        let result = self.core.hold_transaction(self.read_clock(), id, transaction, conflicts);
-        self.perform_actions();
-        result
     }
 
     #[inline]

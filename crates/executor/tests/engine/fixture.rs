@@ -549,6 +549,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),
+        public: Default::default(),
         program: None,
         affinity: None,
     }

@@ -53,6 +53,7 @@ pub fn create_delegate(name: &str) -> Body {
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),
+        public: Default::default(),
         program: None,
         affinity: None,
     })

@@ -210,6 +210,7 @@ fn prepare_checkpoint(
         lineage,
         executor: base.executor.clone(),
         locality: base.locality.clone(),
+        public: base.public.clone(),
         sequence: checkpoint.get_sequence(),
         last_tick: checkpoint.last_tick,
         program_status: checkpoint.program_status.clone(),

@@ -100,6 +100,7 @@ impl PendingBlock {
             contents: predecessor.contents.clone(),
             end: None,
             affinity: predecessor.affinity,
+            public: predecessor.public.clone(),
             membership: None,
             reserved_until: None,
             reassignment_count: 0,
@@ -259,9 +260,7 @@ impl PendingBlock {
         };
         self.state.append_outcome(row, outcome);
         self.state.remove_prefixes(&row.lineage.table);
-        if !row.lineage.private_prefixes.is_empty()
-            && !self.state.maps.private.is_withheld(row.assignment.origin)
-        {
+        if row.has_private_keys() && !self.state.maps.private.is_withheld(row.assignment.origin) {
             self.publish_records(row);
         }
         self.start_settlement(row, outcome);
@@ -281,7 +280,7 @@ impl PendingBlock {
     }
 
     fn publish_records(&mut self, row: &Delegation) {
-        self.state.maps.private.count_prefixes(&row.lineage.private_prefixes, -1);
+        self.state.maps.private.count_declaration(row, -1);
         // Watches have omitted these records so far.
         self.log.delegation_changes.push(DelegationChange::new(row, ChangedRecords::Locks));
     }

@@ -183,7 +183,6 @@ impl PendingBlock {
         let (assignment, executor) = self.assign_lease(lease, None);
         self.state.store_locks(&table, assignment.origin);
         self.state.insert_prefixes(&table, assignment.origin);
-        self.state.maps.private.count_prefixes(&request.private_prefixes, 1);
         let has_writes = !change.written.is_empty() || !self.state.get_rules().tracks_used_names;
         let lineage_digest = self.state.compute_request_digest(owner, request);
         let entry = NameEntry { origin: assignment.origin, lineage_digest, has_writes };
@@ -196,6 +195,10 @@ impl PendingBlock {
                 temporary.clone(),
                 request.private_prefixes.clone(),
             )),
+            public: match self.state.get_rules().fixes_public_keys {
+                true => leasehold_protocol::PublicKeys::from_request(request),
+                false => Default::default(),
+            },
             assignment,
             executor,
             terms: Terms {
@@ -224,6 +227,7 @@ impl PendingBlock {
         };
         self.created_work += count_release_work(&row) + 1;
         self.prefix_key_count += uncharged_count;
+        self.state.maps.private.count_declaration(&row, 1);
         self.start_delegation(row);
         self.state.restore_credit_reserves(owner);
         self.declare_refunds(LineageKey { owner, origin: assignment.origin }, refunds);
@@ -316,6 +320,7 @@ mod tests {
             prefixes: KeyList::new(["zone/"]).unwrap(),
             temporary: Default::default(),
             private_prefixes: KeyList::default(),
+            public: Default::default(),
             program: None,
             affinity: None,
         };

@@ -15,8 +15,9 @@ impl State {
     pub fn needs_viewer(&self, query: &Query) -> bool {
         self.has_private_records()
             || match query {
-                Query::Checkpoint(number) => (self.find_delegation(*number))
-                    .is_some_and(|row| !row.lineage.private_prefixes.is_empty()),
+                Query::Checkpoint(number) => {
+                    (self.find_delegation(*number)).is_some_and(|row| row.has_private_keys())
+                }
                 Query::Delegations { .. }
                 | Query::UnreachableDelegation(_)
                 | Query::DelegationByName { .. }
@@ -32,7 +33,7 @@ impl State {
         let origin = row.assignment.origin;
         let is_abandoned =
             |latest: &&Delegation| matches!(latest.get_outcome(), Some(Outcome::Abandoned(_)));
-        row.lineage.private_prefixes.has_prefix_of(key)
+        row.get_privacy().is_private(key)
             && (self.find_delegation(self.find_latest_number(origin)).filter(is_abandoned))
                 .is_some_and(|latest| self.lacks_rights(latest, viewer))
             && !is_readable_by_token(row, key, viewer)
@@ -53,11 +54,14 @@ impl State {
     }
 
     /// Returns what the outcome of `holder` names when a request locks `key`. That is public, and
-    /// the key may stay private, so a private prefix stands for its keys.
+    /// the key may stay private, so a private or owned prefix stands for its keys.
     pub(crate) fn redact_locked_key<'a>(&self, holder: &'a Delegation, key: &'a str) -> &'a str {
         if !self.get_rules().redacts_locked_keys || holder.is_locking() {
             return key;
         }
-        holder.lineage.private_prefixes.iter().find(|prefix| key.starts_with(prefix)).unwrap_or(key)
+        let (privacy, table) = (holder.get_privacy(), &holder.lineage.table);
+        let owned_prefixes = table.iterate_prefixes().filter(|_| privacy.is_private(key));
+        let mut prefixes = privacy.private_prefixes.iter().chain(owned_prefixes);
+        prefixes.find(|prefix| key.starts_with(prefix)).unwrap_or(key)
     }
 }

@@ -1,16 +1,16 @@
 //! Who may read the private records of a delegation, until its name has an outcome.
 //!
-//! A key is private while the delegation that holds it has a private prefix of it. Several
+//! A key is private while the [`Privacy`] of the delegation that holds it says so. Several
 //! delegations may therefore share a prefix, and none hides another's records. An absent key that
-//! nobody holds is also withheld under such a prefix, or it would show which keys are held.
+//! nobody holds is also withheld under a private prefix, or it would show which keys are held.
 
 mod abandoned;
 mod withholding;
 
 use leasehold_protocol::{
     Access, Body, CommittedState, DelegationInfo, DelegationNumber, Error, KeyIdentity, KeyList,
-    KeySet, KeyTable, Permission, Principal, PrincipalId, RecordIndex, RecordSet, Records, Token,
-    decode_operations, iterate_credits,
+    KeySet, KeyTable, Permission, Principal, PrincipalId, Privacy, PublicKeys, RecordIndex,
+    RecordSet, Records, Token, decode_operations, iterate_credits,
 };
 
 use crate::State;
@@ -19,9 +19,13 @@ use crate::prefixes::encode_prefix;
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::store::{ByteMap, define_map_set};
 
+/// No key has this byte.
+const LIST_ENTRY: [u8; 1] = [0xfc];
+
 define_map_set! {
     struct PrivatePrefixes {
         /// `encode_prefix` to the number of names without an outcome that have declared it.
+        /// `LIST_ENTRY` counts the lists of public keys in the same way.
         /// It also has the entries of [`withholding`], whose names are still counted.
         private_prefixes: ByteMap,
     }
@@ -53,10 +57,23 @@ impl Viewer<'_> {
     }
 }
 
+impl Delegation {
+    pub(crate) fn get_privacy(&self) -> Privacy<'_> {
+        let (private_prefixes, table) = (&self.lineage.private_prefixes, &self.lineage.table);
+        Privacy { private_prefixes, public: &self.public, table }
+    }
+
+    /// Whether any key is private while it holds that.
+    pub(crate) fn has_private_keys(&self) -> bool {
+        !self.lineage.private_prefixes.is_empty() || self.public != PublicKeys::All
+    }
+}
+
 impl PrivatePrefixes {
     /// `step` is 1 for a new name, and -1 for its outcome.
-    pub fn count_prefixes(&mut self, prefixes: &KeyList, step: i64) {
-        for key in prefixes.iter().map(encode_prefix) {
+    pub fn count_declaration(&mut self, row: &Delegation, step: i64) {
+        let list_entry = row.public.get_list().map(|_| LIST_ENTRY.to_vec());
+        for key in row.lineage.private_prefixes.iter().map(encode_prefix).chain(list_entry) {
             match self.private_prefixes.get_decoded(&key).unwrap_or(0) + step {
                 0 => self.private_prefixes.remove(&key),
                 count => self.private_prefixes.insert_encoded(&key, &count),
@@ -190,7 +207,7 @@ impl State {
 
     /// Returns whether some key of the name of `row` is withheld from `viewer`, for whatever reason.
     pub(crate) fn is_restricted(&self, row: &Delegation, viewer: Viewer<'_>) -> bool {
-        if row.lineage.private_prefixes.is_empty() {
+        if !row.has_private_keys() {
             return false;
         }
         let origin = row.assignment.origin;
@@ -212,7 +229,7 @@ impl State {
     }
 
     fn hides_held_key(&self, row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
-        row.lineage.private_prefixes.has_prefix_of(key)
+        row.get_privacy().is_private(key)
             && self.is_restricted(row, viewer)
             && !is_readable_by_token(row, key, viewer)
     }
@@ -289,7 +306,7 @@ impl State {
     ) -> CommittedState {
         let table = &checkpoint.keys;
         let hides_taken_key = |key| self.hides_taken_key(row, key, viewer);
-        if row.lineage.private_prefixes.is_empty()
+        if !row.has_private_keys()
             || !(self.is_restricted(row, viewer) || table.get_keys().iter().any(hides_taken_key))
         {
             return checkpoint;
@@ -317,7 +334,7 @@ impl State {
 
     /// Removes the withheld keys, and the text of the program, which may quote a record.
     pub(crate) fn filter_info(&self, info: &mut DelegationInfo, viewer: Viewer<'_>) {
-        if info.private_prefixes.is_empty() {
+        if info.private_prefixes.is_empty() && info.public == PublicKeys::All {
             return;
         }
         // An archived delegation's successor may still be playing.
@@ -330,10 +347,12 @@ impl State {
         }
         let Some(row) = latest else { return };
         if let Some(keys) = &mut info.keys {
-            // A taken key stays a secret only while some delegation has a private prefix of it.
+            // Under a private prefix, a taken key stays a secret only while some delegation has one of it.
             let is_hidden = |key: &str| {
+                let may_be_secret =
+                    self.maps.private.covers_key(key) || !info.private_prefixes.has_prefix_of(key);
                 self.hides_held_key(row, key, viewer)
-                    || (self.maps.private.covers_key(key) && self.hides_taken_key(row, key, viewer))
+                    || (may_be_secret && self.hides_taken_key(row, key, viewer))
             };
             let visible = keys.iter().filter(|key| !is_hidden(key));
             *keys = KeyList::new(visible).expect("a subset of keys is valid");
@@ -348,7 +367,10 @@ impl State {
             return false;
         }
         // Also one that failed, since its owner will repeat it.
-        if body.get_delegates().iter().any(|it| !it.private_prefixes.is_empty()) {
+        let is_private = |request: &leasehold_protocol::Delegate| {
+            !request.private_prefixes.is_empty() || request.public.is_some()
+        };
+        if body.get_delegates().iter().any(is_private) {
             return true;
         }
         if !self.has_private_records() {
@@ -364,7 +386,7 @@ impl State {
             || keys.into_iter().any(|key| self.hides_record(key, &reader.read_record(key), viewer))
     }
 
-    /// Refuses to lock `claim`, a key or a prefix, if it overlaps a private prefix of the ended
+    /// Refuses to lock `claim`, a key or a prefix, if it overlaps private records of the ended
     /// `holder` that `signer` may not read. Any later check of the request could depend on the
     /// presence or the size of a private record, and fail without abandoning `holder`.
     pub(crate) fn check_private_claim(
@@ -374,18 +396,24 @@ impl State {
         claim: &str,
     ) -> Result<(), Error> {
         let overlaps = |prefix: &&str| prefix.starts_with(claim) || claim.starts_with(prefix);
-        if self.get_rules().protects_resumable_private_records
-            && !holder.is_locking()
-            && self.is_restricted(holder, self.get_principal_viewer(signer))
-            && let Some(prefix) = holder.lineage.private_prefixes.iter().find(overlaps)
+        if !self.get_rules().protects_resumable_private_records
+            || holder.is_locking()
+            || !self.is_restricted(holder, self.get_principal_viewer(signer))
         {
-            let (name, number) = (&self.get_principal(signer).name, holder.get_number());
-            return Err(Error::Unauthorized(format!(
-                "principal {name:?} may not lock {claim:?}, which overlaps the private prefix \
-                 {prefix:?} of the ended delegation {number}"
-            )));
+            return Ok(());
         }
-        Ok(())
+        let subject = match holder.lineage.private_prefixes.iter().find(overlaps) {
+            Some(prefix) => format!("the private prefix {prefix:?}"),
+            None if holder.get_privacy().has_unlisted_key(claim, holder.lineage.iterate_keys()) => {
+                "the private records".to_owned()
+            }
+            None => return Ok(()),
+        };
+        let (name, number) = (&self.get_principal(signer).name, holder.get_number());
+        Err(Error::Unauthorized(format!(
+            "principal {name:?} may not lock {claim:?}, which overlaps {subject} of the ended \
+             delegation {number}"
+        )))
     }
 
     /// Refuses operations whose success or error would tell `signer` something about a record that

@@ -114,7 +114,7 @@ impl State {
             return Vec::new();
         }
         let private = &self.maps.private;
-        let is_private = |row: &&Delegation| row.lineage.private_prefixes.has_prefix_of(key);
+        let is_private = |row: &&Delegation| row.get_privacy().is_private(key);
         let mut origins = match view.holder {
             Some(row) if row.get_outcome().is_none() => {
                 return Vec::from_iter(Some(row).filter(is_private));

@@ -82,6 +82,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),
+        public: Default::default(),
         program: None,
         affinity: None,
     }

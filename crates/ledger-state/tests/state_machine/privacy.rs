@@ -155,3 +155,44 @@ fn lock_of_a_resumable_private_record_is_refused_whether_or_not_it_exists() {
     }
     ledger.submit_delegate(Delegate { name: "again".into(), ..request }).unwrap();
 }
+
+#[test]
+fn unlisted_records_are_private_until_the_outcome_as_those_under_a_private_prefix_are() {
+    const KEYS: [&str; 4] = ["other/table", "other/hand", "other/added", "other/unit/1"];
+    let mut ledger = Ledger::new();
+    ledger.register_lease("first");
+    KEYS.iter().for_each(|key| _ = ledger.submit(OWNER, create_deposit(key, 7)).unwrap());
+    let request = Delegate {
+        prefixes: create_keys("other/unit/"),
+        public: Some(KeySet::from(KEYS[0]).into()),
+        ..create_delegate("match", &KEYS[..2])
+    };
+    let game = ledger.submit_delegate(request.clone()).unwrap();
+    let addition = crate::keys::create_addition(game.number, &[KEYS[2]]);
+    ledger.submit(OWNER, Body::AddKeys(addition)).unwrap();
+    assert!(ledger.state.hides_transaction(&Body::Delegate(request), Viewer::Anonymous));
+    let list_private = |ledger: &Ledger| {
+        let query = Query::Records(KeyList::new(KEYS).unwrap());
+        let answer = ledger.state.answer_viewer(&query, Viewer::Anonymous);
+        let Ok(Answer::Records(records)) = answer else { panic!("{answer:?}") };
+        Vec::from_iter(records.metadata.iter().map(|record| record.is_private))
+    };
+    assert_eq!(list_private(&ledger), [false, true, true, true]);
+
+    revert_delegations(&mut ledger, game.lease);
+    ledger.register_lease("second");
+    let prefix_request =
+        Delegate { prefixes: create_keys("other/unit/2"), ..create_delegate("b", &["other/b"]) };
+    for request in [create_delegate("a", &[KEYS[2]]), prefix_request] {
+        let result = ledger.submit(OTHER_OWNER, Body::Delegate(request));
+        assert_matches!(result, Err(Error::Unauthorized(_)));
+    }
+    let successor = ledger.resume_delegation(game.number).unwrap();
+    assert_eq!(list_private(&ledger), [false, true, true, true]);
+    revert_delegations(&mut ledger, successor.lease);
+    ledger.submit(OTHER_OWNER, create_put(KEYS[0], "taken")).unwrap();
+    assert_eq!(list_private(&ledger), [false, true, true, true], "an abandonment withholds them");
+    ledger.submit(OWNER, Body::Close(vec![successor.number])).unwrap();
+    assert_eq!(list_private(&ledger), [false; 4]);
+    assert!(!ledger.state.has_private_records());
+}

@@ -100,21 +100,6 @@ impl KeySet {
         self.prefixes.iter().any(|listed| prefix.starts_with(listed))
     }
 
-    /// Refuses a public `key` that is outside this set, which is a token's `readable`.
-    pub fn check_hidden_key(
-        &self,
-        key: &str,
-        private_prefixes: &crate::KeyList,
-    ) -> Result<(), Error> {
-        if self.contains(key) || private_prefixes.has_prefix_of(key) {
-            return Ok(());
-        }
-        Err(Error::Invalid(format!(
-            "`readable` hides {key:?}, which anyone can read on the ledger: add it to `readable`, \
-             delegate it under a private prefix, or make the token filter-only"
-        )))
-    }
-
     pub fn from_prefix(prefix: impl Into<String>) -> Self {
         Self { keys: Vec::new(), prefixes: vec![prefix.into()] }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, KeySet, Rule, Scope};
-use crate::{Error, KeyList, KeyTable, OperationKind, check_key};
+use crate::{Error, KeyList, OperationKind, check_key};
 
 /// What the holder of a writer's token may do. The default allows nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct TokenOptions {
     pub operations: Option<Vec<OperationKind>>,
     pub rules: Vec<Rule>,
     /// The records that the executor shows to the holder. `None` means all, the private ones
-    /// included. It must have every record that is not private, unless `is_filter_only`.
+    /// included. It must have every record that can be public, unless `is_filter_only`.
     pub readable: Option<KeySet>,
     /// `readable` may hide public records, which the holder can still read on the ledger.
     pub is_filter_only: bool,
@@ -94,25 +94,6 @@ impl TokenOptions {
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
         Ok(scope)
-    }
-
-    /// Refuses a `readable` that only seems to keep a record of `table` from the holder. An owned
-    /// prefix counts as one record while neither list reaches into it.
-    pub fn check_hidden_keys(
-        &self,
-        table: &KeyTable,
-        private_prefixes: &KeyList,
-    ) -> Result<(), Error> {
-        let Some(readable) = self.get_checked_readable() else {
-            return Ok(());
-        };
-        let is_divided = |prefix: &str| {
-            let listed = readable.keys.iter().chain(&readable.prefixes).map(String::as_str);
-            listed.chain(private_prefixes.iter()).any(|inner| inner.starts_with(prefix))
-        };
-        let whole_prefixes = table.iterate_prefixes().filter(|prefix| !is_divided(prefix));
-        let mut keys = table.get_keys().iter().chain(whole_prefixes);
-        keys.try_for_each(|key| readable.check_hidden_key(key, private_prefixes))
     }
 
     /// Returns `readable`, unless it may hide public records.

@@ -37,6 +37,7 @@ pub struct Transaction {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a body is decoded in place, and rarely moved")]
 pub enum Body {
     /// The operations index `keys`.
     Write {
@@ -127,6 +128,8 @@ pub struct Delegate {
     /// Until the outcome, ledger nodes withhold the delegation's records under these. They lock
     /// nothing.
     pub private_prefixes: KeyList,
+    /// Makes every other record private too. See [`crate::PublicKeys`] for the default.
+    pub public: Option<std::sync::Arc<crate::KeySet>>,
     /// The other keys that `operations` name, such as the wallets that pay a fee.
     pub unlocked_keys: KeyList,
     /// Index `keys` followed by `unlocked_keys`, and run before the lock.
@@ -150,6 +153,7 @@ crate::define_layout!(Delegate {
         refunds, placement, duration_blocks, checkpoint_interval_ms, weight, has_standby, reassigns,
         affinity] program [],
     added: [
+        public,
     ],
 });
 

@@ -205,6 +205,7 @@ impl From<Delegate> for super::Delegate {
             prefixes: old.prefixes,
             temporary: crate::TemporaryRecords::default(),
             private_prefixes: KeyList::default(),
+            public: Default::default(),
             unlocked_keys: old.unlocked_keys,
             operations: old.operations,
             refunds: old.refunds,

@@ -91,6 +91,7 @@ fn create_delegate(name: String, keys: KeyList) -> Delegate {
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),
+        public: Default::default(),
         unlocked_keys: Default::default(),
         operations: Default::default(),
         refunds: Default::default(),

@@ -38,6 +38,8 @@ pub fn declare_scratch(context: &Context, mut request: Delegate) -> Delegate {
     request.prefixes = append_prefix(&request.prefixes);
     if scratch.is_private {
         request.private_prefixes = append_prefix(&request.private_prefixes);
+        // The checks read the accounts of joined players anonymously.
+        request.public = Some(leasehold_protocol::KeySet::from_prefix("").into());
     }
     if let Some(account) = scratch.remainder_account {
         let (pool, target) = (get_scratch_pool_key(&request.name), get_balance_key(account));
