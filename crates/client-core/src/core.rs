@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, Time,
-    WatchFilter,
+    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, Time, WatchFilter,
 };
 use slotmap::SlotMap;
 

@@ -36,7 +36,7 @@ fn create_match() -> TestMatch<Commands> {
         ("unit/a", None),
     ])
     .with_prefixes(&["unit/"])
-    .with_temporary_prefix("unit/temporary/", None)
+    .with_temporary_prefix("unit/temporary/", false)
     .with_refund_sources(&["pool"])
     .with_write_permissions(&["wallet/", "unit/"])
 }

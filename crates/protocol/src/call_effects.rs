@@ -1,6 +1,6 @@
 //! What a program's call does besides changing values, and the transaction that this amounts to.
 //!
-//! The runtime and `TestMatch` both use it, so that they refuse the same calls.
+//! The tests of `TestMatch` use it too, to check that both refuse the same calls.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

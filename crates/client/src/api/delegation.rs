@@ -90,7 +90,8 @@ impl Delegation {
     ) -> Result<Self> {
         let (id, opened) = client.driver.open_handle(target, credential, options, stream);
         let driver = client.driver.clone();
-        let mut registration = Registration { client, id, has_opened: false, allows_player_reports };
+        let mut registration =
+            Registration { client, id, has_opened: false, allows_player_reports };
         let snapshot = receive_result(opened).await?;
         registration.has_opened = true;
         Ok(Self { driver, id, snapshot, registration: Arc::new(registration) })
