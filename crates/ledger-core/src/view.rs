@@ -148,6 +148,11 @@ impl View {
         self.is_recovered.then(|| (position, state.clone()))
     }
 
+    /// Returns the state whose changes the driver should merge: the parent of the retained blocks.
+    pub fn find_oldest_state(&self) -> Option<&State> {
+        self.parents.front().map(|parent| &parent.1)
+    }
+
     pub fn get_height(&self) -> Height {
         self.state.get_height()
     }

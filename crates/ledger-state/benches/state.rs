@@ -29,6 +29,7 @@ const BLOCK_STARTS: usize = 560;
 
 struct Bench {
     ledger: Ledger,
+    merge_times: Vec<Duration>,
     /// As a node retains them for feeds and watches.
     retained: VecDeque<BlockEffects>,
     random: SmallRng,
@@ -120,7 +121,10 @@ impl Bench {
         ledger.state = state;
         self.retained.push_back(effects);
         let excess = self.retained.len().saturating_sub(FEED_RETENTION_BLOCKS as usize);
-        [time, measure_processor_time(|| drop(self.retained.drain(..excess))).1]
+        let (_, release_time) = measure_processor_time(|| drop(self.retained.drain(..excess)));
+        let oldest = self.retained[0].get_states()[0];
+        self.merge_times.push(measure_processor_time(|| oldest.merge_changes().unwrap()).1);
+        [time, release_time]
     }
 
     fn list_renewals(&self) -> Vec<(PublicKey, Body)> {
@@ -206,6 +210,8 @@ impl Bench {
             assert_eq!(started.len(), BLOCK_STARTS);
         }
         let times = times.split_off(times.len() / 2);
+        let merge_times = self.merge_times.split_off(self.merge_times.len() - times.len());
+        print_times("merge of a block, on another thread in a node", merge_times);
         print_times(&format!("block of {BLOCK_STARTS} delegates and hand-backs"), times);
     }
 
@@ -273,7 +279,14 @@ fn main() {
     if std::env::args().any(|argument| argument == "scattered") {
         record_indexes.shuffle(&mut random);
     }
-    let mut bench = Bench { ledger, retained: VecDeque::new(), random, queues, record_indexes };
+    let mut bench = Bench {
+        ledger,
+        merge_times: Vec::new(),
+        retained: VecDeque::new(),
+        random,
+        queues,
+        record_indexes,
+    };
     bench.start_matches(delegated);
     // The heap grows until the retention window is full, and a first touch of memory is slow.
     bench.commit_checkpoints("growing heap", 60);

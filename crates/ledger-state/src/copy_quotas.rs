@@ -1,6 +1,6 @@
 //! How many bytes of the state one block may copy.
 //!
-//! A change copies whole records and pages, and a node keeps the originals for as long as it
+//! A change copies whole records, and a node keeps the originals for as long as it
 //! retains the block. The quotas of checkpoints and transactions keep those below three quarters of
 //! `max_state_bytes`. Uncharged payments and the cleanup add at most an eighth each.
 
@@ -46,7 +46,7 @@ impl State {
         (max_count.min(page_count as u64) as usize).max(MIN_BLOCK_PAGES)
     }
 
-    /// Returns a running total of the record pages that changes have copied from earlier states.
+    /// Returns a running total of the bytes that changes of records have made earlier states retain.
     /// It differs between nodes, so no result may depend on it.
     pub fn get_copied_bytes(&self) -> u64 {
         self.maps.records.get_copied_bytes()

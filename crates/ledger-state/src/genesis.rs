@@ -20,9 +20,7 @@ impl State {
         let mut state = create_state(genesis).map_err(to_io_error)?;
         match (genesis.import_hash, import) {
             (None, None) => {}
-            (Some(hash), Some(input)) => {
-                *state.maps.get_raw_map("records") = import_records(input, hash)?
-            }
+            (Some(hash), Some(input)) => state.maps.records = import_records(input, hash)?.into(),
             (Some(hash), None) => {
                 return Err(to_io_error(format!("genesis needs the import file with hash {hash}")));
             }

@@ -47,3 +47,4 @@ pub use privacy::Viewer;
 pub use rules::Rules;
 pub use snapshot::is_corrupt_snapshot;
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
+pub use store::{Page, RecordStore, SharedPage, StoreChange};

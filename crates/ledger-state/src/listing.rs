@@ -1,14 +1,14 @@
 //! One page of a listing of records.
 //!
-//! Any number of withheld records and of locks of absent keys can lie between two records of a
+//! Any number of withheld records, locks of absent keys and recent deletions can lie between two records of a
 //! page. A client's cursor cannot name a withheld key, so the node scans past them, in slices.
 
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{Answer, Error, KeyList};
 
 use crate::query::clamp_limit;
-use crate::records::{RecordReader, RecordView, collect_records, get_key_text};
-use crate::store::Entry;
+use crate::records::{RecordReader, RecordView, collect_records};
+use crate::store::StoreChange;
 use crate::{State, Viewer};
 
 /// A page ends with the record that brings its values to this size.
@@ -27,7 +27,7 @@ pub struct Listing {
 
 enum ListedKey<'a> {
     Text(&'a str),
-    Stored(Entry),
+    Stored(StoreChange),
 }
 
 impl ListedKey<'_> {
@@ -43,7 +43,7 @@ impl AsRef<str> for ListedKey<'_> {
     fn as_ref(&self) -> &str {
         match self {
             Self::Text(key) => key,
-            Self::Stored(entry) => get_key_text(entry),
+            Self::Stored(entry) => str::from_utf8(entry.get_key()).expect("a key is text"),
         }
     }
 }
@@ -92,28 +92,27 @@ impl Listing {
         Ok(Some(Answer::Listing { keys, records: collect_records(state, &views), has_more }))
     }
 
-    /// Yields the remaining keys that have a value, a lock or a held credit.
+    /// Yields the remaining keys that have a value, a lock, a held credit or a recent deletion.
     fn iterate_records<'a>(
         &'a self,
         state: &'a State,
     ) -> impl Iterator<Item = (ListedKey<'a>, RecordView<'a>)> {
         let (mut reader, after) = (RecordReader::new(state), self.after.as_deref());
         let start = after.unwrap_or_default().max(&self.prefix);
-        let mut entries = state.maps.records.iterate_from(start.as_bytes()).peekable();
+        let mut entries =
+            state.maps.records.iterate_prefix(self.prefix.as_bytes(), start.as_bytes()).peekable();
         let mut held_keys = state.iterate_held_keys(start).peekable();
         // An absent key under an owned prefix can have a held credit, and no entry.
         let read_next = move || {
-            let entry_key = entries.peek().map(Entry::get_key);
+            let entry_key = entries.peek().map(StoreChange::get_key);
             let precedes_entry = |key: &&str| entry_key.is_none_or(|other| key.as_bytes() <= other);
-            match held_keys.next_if(precedes_entry) {
-                Some(key) if Some(key.as_bytes()) != entry_key => {
-                    Some((ListedKey::Text(key), reader.read_record(key)))
-                }
-                _ => entries.next().map(|entry| {
-                    let view = reader.read_entry(&entry);
-                    (ListedKey::Stored(entry), view)
-                }),
+            if let Some(key) = held_keys.next_if(precedes_entry) {
+                entries.next_if(|entry| entry.get_key() == key.as_bytes());
+                return Some((ListedKey::Text(key), reader.read_record(key)));
             }
+            let change = entries.next()?;
+            let view = change.to_entry().map(|entry| reader.read_entry(entry)).unwrap_or_default();
+            Some((ListedKey::Stored(change), view))
         };
         std::iter::from_fn(read_next)
             .skip_while(move |(key, _)| Some(key.as_ref()) == after)

@@ -13,42 +13,43 @@ use smallvec::SmallVec;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldAmounts;
-use crate::store::{ByteMap, Entry, EntryCursor, define_map_set};
-use crate::usage::{Charge, ChargedMap};
+use crate::store::{ByteMap, Entry, LayeredCursor, LayeredMap, define_map_set};
+use crate::usage::Charge;
 
 define_map_set! {
     struct RecordMap {
         /// Key to value or lock.
-        records: ByteMap,
+        records: LayeredMap,
     }
 }
 
-pub(crate) const CHARGED_MAPS: &[ChargedMap] = &[ChargedMap {
-    kind: UsageKind::Records,
-    select: |maps| &mut maps.records.records,
-    measure: measure_entry,
-}];
-
 /// Anyone may read the entries, but only this module changes them.
+impl std::ops::Deref for RecordMap {
+    type Target = LayeredMap;
+
+    fn deref(&self) -> &LayeredMap {
+        &self.records
+    }
+}
+
+impl From<ByteMap> for RecordMap {
+    fn from(map: ByteMap) -> Self {
+        Self { records: map.into() }
+    }
+}
+
 impl RecordMap {
-    pub fn len(&self) -> usize {
-        self.records.len()
+    pub fn seal_changes(&mut self, height: Height) {
+        self.records.seal_changes(height);
     }
 
-    pub fn get_copied_bytes(&self) -> u64 {
-        self.records.get_copied_bytes()
-    }
-
-    pub fn create_cursor(&self) -> EntryCursor<'_> {
-        self.records.create_entry_cursor()
-    }
-
-    pub fn find_entry(&self, key: &[u8]) -> Option<Entry> {
-        self.create_cursor().find_entry(key)
-    }
-
-    pub fn iterate_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = Entry> {
-        self.records.iterate_entries(start)
+    pub fn iterate_charges(&self) -> impl Iterator<Item = Charge> {
+        self.iterate_pages().flat_map(|page| {
+            (0..page.len()).map(move |index| {
+                let (key, entry) = page.get_entry(index);
+                measure_entry(key, entry)
+            })
+        })
     }
 }
 
@@ -210,7 +211,7 @@ impl<'a> From<&'a Delegation> for RecordView<'a> {
 /// Reads records. A run of one delegation's keys in their order costs a single lookup.
 pub struct RecordReader<'a> {
     state: &'a State,
-    cursor: EntryCursor<'a>,
+    cursor: LayeredCursor<'a>,
     held_amounts: HeldAmounts<'a>,
     previous: Option<(&'a Delegation, RecordIndex)>,
 }
@@ -308,13 +309,18 @@ impl State {
         state
     }
 
+    /// Moves the changes of all blocks up to this state into the record store, for this state and
+    /// all that descend from it. That changes no contents, so any thread may do it at any time.
+    pub fn merge_changes(&self) -> std::io::Result<()> {
+        self.maps.records.merge_changes(self.get_height())
+    }
+
     /// Replaces the value or the lock of each key. The keys are distinct.
     pub(crate) fn store_records(&mut self, writes: &[RecordWrite<'_>]) {
         self.maps.private.release_keys(writes.iter().map(|write| write.key));
-        self.remove_record_charges(writes.iter().map(|write| write.key));
         let is_charged = self.get_rules().charges_records;
         let get_payer = |write: &RecordWrite<'_>| write.payer.filter(|_| is_charged);
-        self.maps.records.records.set_values(writes.iter().map(|write| {
+        self.replace_entries(writes.iter().map(|write| {
             let header = encode_value_header(write.version, get_payer(write));
             (write.key.as_bytes(), write.value.map(|value| (header, value)))
         }));
@@ -342,8 +348,7 @@ impl State {
 
     fn set_locks(&mut self, keys: &[(&str, RecordId)], origin: DelegationNumber) {
         self.maps.private.release_keys(keys.iter().map(|&(key, _)| key));
-        self.remove_record_charges(keys.iter().map(|&(key, _)| key));
-        self.maps.records.records.set_values(keys.iter().map(|&(key, id)| {
+        self.replace_entries(keys.iter().map(|&(key, id)| {
             let mut lock = [TAG_LOCK; 11];
             lock[1..9].copy_from_slice(&origin.0.to_le_bytes());
             lock[9..].copy_from_slice(&id.to_le_bytes());
@@ -351,19 +356,33 @@ impl State {
         }));
     }
 
-    fn remove_record_charges<'k>(&mut self, keys: impl Iterator<Item = &'k str>) {
-        let mut cursor = self.maps.records.records.create_cursor();
-        let measure = |key| cursor.get_value(key).map(|entry| measure_entry(key, entry));
-        let charges: Vec<_> = keys.map(str::as_bytes).filter_map(measure).collect();
+    /// Removes the charges of the old entries.
+    fn replace_entries<'k, H: AsRef<[u8]>>(
+        &mut self,
+        entries: impl ExactSizeIterator<Item = (&'k [u8], Option<(H, &'k [u8])>)>,
+    ) {
+        let mut charges = Vec::with_capacity(entries.len());
+        let push_charge = |key: &[u8], entry: &[u8]| charges.push(measure_entry(key, entry));
+        self.maps.records.records.set_values(entries, push_charge);
         self.add_charges(UsageKind::Records, charges, -1);
     }
 
     pub(crate) fn read_views<'k>(
         &self,
-        keys: impl Iterator<Item = &'k str>,
+        mut keys: impl Iterator<Item = &'k str>,
     ) -> Vec<RecordView<'_>> {
-        let mut reader = RecordReader::new(self);
-        keys.map(|key| reader.read_record(key)).collect()
+        let (mut reader, mut views) =
+            (RecordReader::new(self), Vec::with_capacity(keys.size_hint().0));
+        views.extend(keys.next().map(|key| reader.read_record(key)));
+        // The other keys of a delegation need no lookup.
+        if views.first().is_some_and(|view| view.holder.is_some_and(Delegation::is_locking)) {
+            views.extend(keys.map(|key| reader.read_record(key)));
+        } else {
+            let keys = SmallVec::<[_; 64]>::from_iter(keys);
+            reader.cursor.prefetch_keys(keys.iter().map(|key| key.as_bytes()));
+            views.extend(keys.iter().map(|key| reader.read_record(key)));
+        }
+        views
     }
 }
 

@@ -1,9 +1,16 @@
 //! Measures the memory that old states keep allocated.
 
 use crate::State;
+use crate::store::{ByteMap, MapRef};
 
 /// Old states may take this fraction of `max_state_bytes`, beyond the [`crate::CopyQuotas`].
 const RETENTION_DIVISOR: u64 = 8;
+
+fn list_paged_maps(state: &State) -> Vec<&ByteMap> {
+    let maps = state.maps.list_maps().into_iter();
+    maps.filter_map(|(_, map)| if let MapRef::Paged(map) = map { Some(map) } else { None })
+        .collect()
+}
 
 impl State {
     pub fn get_max_retained_bytes(&self) -> u64 {
@@ -22,15 +29,18 @@ impl State {
                 byte_counts[indexes.partition_point(|&index| !is_in_ancestor(index))] += byte_count;
             }
         };
-        let ancestor_maps = Vec::from_iter(ancestors.iter().map(|state| state.maps.list_maps()));
-        let pairs = self.maps.list_maps().into_iter().zip(successor.maps.list_maps());
-        for (map_index, ((_, map), (_, next_map))) in pairs.enumerate() {
+        let ancestor_maps = Vec::from_iter(ancestors.iter().map(|state| list_paged_maps(state)));
+        let pairs = list_paged_maps(self).into_iter().zip(list_paged_maps(successor));
+        for (map_index, (map, next_map)) in pairs.enumerate() {
             map.get_root().visit_replaced_nodes(next_map.get_root(), &mut |node| {
                 add_bytes(node.count_bytes(), &|index| {
-                    ancestor_maps[index][map_index].1.get_root().contains_node(node)
+                    ancestor_maps[index][map_index].get_root().contains_node(node)
                 });
             });
         }
+        self.maps.records.visit_replaced_pages(&successor.maps.records, |byte_count, has_page| {
+            add_bytes(byte_count, &|index| has_page(&ancestors[index].maps.records));
+        });
         self.delegations.visit_replaced_rows(&successor.delegations, |row| {
             add_bytes(row.count_charged_bytes(), &|index| {
                 ancestors[index].delegations.contains_row(row)

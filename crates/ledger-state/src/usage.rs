@@ -107,6 +107,7 @@ impl State {
                 *account = Account { quota_bytes: account.quota_bytes, ..Account::default() };
             });
         }
+        state.add_charges(UsageKind::Records, self.maps.records.iterate_charges(), 1);
         for map in CHARGED_MAPS.iter().copied().flatten() {
             let entries = (map.select)(&mut maps).iterate_from(&[]);
             state.add_charges(map.kind, entries.map(|(key, value)| (map.measure)(key, value)), 1);

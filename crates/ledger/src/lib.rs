@@ -12,6 +12,7 @@ mod handle;
 mod http;
 mod last_principals;
 mod liveness_thread;
+mod merger;
 mod metrics;
 mod node;
 mod offline;

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::NodeHandle;
 use crate::disposal::Disposal;
+use crate::merger::Merger;
 use crate::published_digest::DigestFile;
 use crate::relay_queue::RelayQueue;
 
@@ -102,6 +103,7 @@ pub(crate) struct SequencerThread {
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
     view_disposal: Disposal<Arc<View>>,
+    merger: Merger,
     /// When the last block was proposed or executed, until it is published.
     execution_time: Option<Time>,
     /// The wall clock at `Time::ZERO`.
@@ -110,6 +112,7 @@ pub(crate) struct SequencerThread {
 
 impl SequencerThread {
     pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
+        let failures = input_sender.clone();
         Self {
             node,
             sequencer,
@@ -118,6 +121,7 @@ impl SequencerThread {
             snapshot_thread: None,
             written_snapshot: None,
             view_disposal: Disposal::start(),
+            merger: Merger::start(move |error| drop(failures.send(Input::Failure(error)))),
             execution_time: None,
             wall_clock_offset: Duration::ZERO,
         }
@@ -227,6 +231,7 @@ impl SequencerThread {
         self.sequencer.release_state();
         self.dispatch_outputs();
         self.view_disposal.wait_until_empty();
+        self.merger.wait_until_idle();
         self.written_snapshot = None;
         // That thread holds a version of the state. The input queue has room for its result.
         if let Some(thread) = self.snapshot_thread.take() {
@@ -277,6 +282,7 @@ impl SequencerThread {
         let replication = &self.node.0.replication;
         replication.raise_active_version(view.state.get_active_version());
         self.sequencer.set_peer_versions(replication.list_peer_versions());
+        view.find_oldest_state().into_iter().for_each(|state| self.merger.request_merge(state));
         let previous = self.node.0.view.send_replace(view);
         if has_undecoded_models {
             self.node.0.validator.request_model_decoding();

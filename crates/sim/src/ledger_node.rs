@@ -398,6 +398,13 @@ impl LedgerNode {
                     context.checker.check_digest_synced(&view);
                     context.checker.check_view(context.now, &view, &mut context.counters);
                 }
+                // A merge may happen at any time: as on a node, too early, or so late that a block does it.
+                let merged_state = match view.get_height().0 / 64 % 3 {
+                    0 => view.find_oldest_state(),
+                    1 => Some(&view.state).filter(|state| state.get_hash().0[0] < 64),
+                    _ => None,
+                };
+                merged_state.map(State::merge_changes).transpose().expect("the store is in memory");
                 let waiting = self.sessions.iter().filter(|(_, session)| session.needs_view());
                 self.runnable_sessions.extend(waiting.map(|(connection, _)| connection));
             }

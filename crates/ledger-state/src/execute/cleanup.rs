@@ -113,6 +113,7 @@ impl PendingBlock {
             return 0;
         }
         let mut cursor = self.state.maps.records.create_cursor();
+        cursor.prefetch_keys(row.iterate_records().map(|(key, ..)| key.as_bytes()));
         let payer = Some(row.lineage.owner);
         let still_held = row.iterate_records().filter_map(|(key, value, version)| {
             let (origin, _) = decode_lock(cursor.find_entry(key.as_bytes())?.get_value())?;

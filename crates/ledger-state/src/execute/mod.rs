@@ -229,6 +229,7 @@ impl PendingBlock {
             let leases = self.log.lease_events.keys().copied();
             self.log.allowances = self.state.grant_allowances(leases, &self.log.allowance_changes);
         }
+        self.state.maps.records.seal_changes(self.block.height);
         if self.state.get_rules().records_history {
             let digest = &mut self.state.header.history_digest;
             *digest = self.log.extend_digest(*digest);

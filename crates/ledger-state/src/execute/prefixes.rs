@@ -65,12 +65,13 @@ impl State {
                 self.check_private_claim(signer, owner, prefix)?;
             }
             let subject = format!("the delegation's number of keys with the prefix {prefix:?}");
-            for entry in self.maps.records.iterate_from(prefix.as_bytes()) {
-                let key = get_key_text(&entry);
-                if !key.starts_with(prefix) || unsettled_keys.len() >= MAX_UNSETTLED_KEYS {
+            for change in self.maps.records.iterate_prefix(prefix.as_bytes(), &[]) {
+                let Some(entry) = change.to_entry() else { continue };
+                let key = get_key_text(entry);
+                if unsettled_keys.len() >= MAX_UNSETTLED_KEYS {
                     break;
                 }
-                let view = reader.read_entry(&entry);
+                let view = reader.read_entry(entry);
                 // An error goes to the requester, so it names the prefix of a private key.
                 let private_holders = self.list_private_holders(key, &view);
                 if let Some(holder) = view.holder {
@@ -98,7 +99,7 @@ impl State {
                             "a temporary prefix under {prefix:?} has a record, which is private"
                         )));
                     }
-                    existing.push(entry);
+                    existing.push(entry.clone());
                     check_limit(&subject, original_keys.len() + existing.len(), MAX_RECORDS)?;
                 }
             }

@@ -4,7 +4,7 @@ use leasehold_protocol::StateHash;
 
 use super::VERSION;
 use crate::State;
-use crate::store::{ByteMap, compute_digest};
+use crate::store::{MapRef, compute_digest};
 
 /// Version 3 identifies a map by its index in this list, and covers the empty ones too.
 #[rustfmt::skip]
@@ -22,7 +22,7 @@ pub(crate) struct Layout<'a> {
     pub(super) version: u8,
     /// In the order of the snapshot's sections. From version 4 on, these are the nonempty maps by
     /// name, so a release that adds a map changes neither a hash nor a snapshot until it uses it.
-    pub(super) maps: Vec<(&'static str, &'a ByteMap)>,
+    pub(super) maps: Vec<(&'static str, MapRef<'a>)>,
 }
 
 impl<'a> Layout<'a> {
@@ -30,7 +30,7 @@ impl<'a> Layout<'a> {
         let mut maps = state.maps.list_maps();
         // An old block that wrongly writes a later map changes the hash, instead of losing the entry.
         let fits_version_3 =
-            |(name, map): &(&str, &ByteMap)| map.len() == 0 || VERSION_3_MAP_NAMES.contains(name);
+            |(name, map): &(&str, MapRef<'_>)| map.len() == 0 || VERSION_3_MAP_NAMES.contains(name);
         if !state.get_rules().hashes_tables_by_name && maps.iter().all(fits_version_3) {
             let find_map =
                 |name| *maps.iter().find(|map| map.0 == name).expect("no map is removed");

@@ -89,7 +89,9 @@ impl State {
             encoder.encode_row(row, frame);
         })?;
         for (section, (_, map)) in (0..).zip(layout.maps) {
-            write_section(&mut output, section, map.iterate_pages(), Page::encode)?;
+            write_section(&mut output, section, map.iterate_pages(), |page, frame| {
+                page.encode(frame)
+            })?;
         }
         write_last_frame(&mut output)?;
         output.flush()
@@ -160,7 +162,7 @@ fn read_state(
         Ok(())
     })?;
     for (name, pages) in names.iter().zip(pages) {
-        *state.maps.get_raw_map(name) = pages.into_map()?;
+        state.maps.set_raw_map(name, pages.into_map()?);
     }
     check_hash(state.get_hash(), expected_hash)?;
     Ok(state)

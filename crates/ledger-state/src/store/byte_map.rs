@@ -10,34 +10,20 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
-use super::entry::PageHint;
 use super::tree::Node;
-use super::{Digest, Entry, Page, SharedPage};
+use super::{Digest, Page, SharedPage};
 
 #[derive(Clone, Default)]
 pub struct ByteMap {
     root: Arc<Node>,
     entry_count: usize,
     digest: Digest,
-    /// The total size of the pages that changes have copied because a clone shared them.
-    copied_bytes: u64,
 }
 
 /// Looks keys up, and skips the search for the page while they are close to each other.
 pub struct Cursor<'a> {
     map: &'a ByteMap,
     page: Option<&'a Page>,
-}
-
-pub struct EntryCursor<'a> {
-    map: &'a ByteMap,
-    hint: PageHint,
-}
-
-impl EntryCursor<'_> {
-    pub fn find_entry(&mut self, key: &[u8]) -> Option<Entry> {
-        self.hint.find_entry(key, || self.map.find_page(key))
-    }
 }
 
 /// Returns a key that sorts as the tuple does.
@@ -55,7 +41,6 @@ impl ByteMap {
             root: Node::build_tree(pages),
             entry_count,
             digest,
-            copied_bytes: 0,
         })
     }
 
@@ -67,16 +52,8 @@ impl ByteMap {
         self.digest
     }
 
-    pub fn get_copied_bytes(&self) -> u64 {
-        self.copied_bytes
-    }
-
     pub fn get_root(&self) -> &Node {
         &self.root
-    }
-
-    pub fn iterate_pages(&self) -> impl Iterator<Item = &Page> {
-        self.root.iterate_leaves(&[]).map(|leaf| leaf.get_page()).filter(|page| !page.is_empty())
     }
 
     pub fn create_cursor(&self) -> Cursor<'_> {
@@ -101,19 +78,14 @@ impl ByteMap {
     }
 
     /// Returns the page in which `key` is or belongs.
-    pub fn find_page(&self, key: &[u8]) -> SharedPage {
+    pub fn get_page(&self, key: &[u8]) -> SharedPage {
         SharedPage(self.root.find_leaf(key).clone())
     }
 
-    pub fn create_entry_cursor(&self) -> EntryCursor<'_> {
-        EntryCursor { map: self, hint: PageHint::default() }
-    }
-
-    pub fn iterate_entries<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = Entry> {
-        let entries = self.root.iterate_leaves(start).flat_map(|leaf| {
-            (0..leaf.get_page().len()).map(|index| Entry { page: SharedPage(leaf.clone()), index })
-        });
-        entries.skip_while(move |entry| entry.get_key() < start)
+    /// Yields the pages that are not empty, from the one in which `start` belongs.
+    pub fn iterate_pages_from(&self, start: &[u8]) -> impl Iterator<Item = SharedPage> + use<'_> {
+        let pages = self.root.iterate_leaves(start).map(|leaf| SharedPage(leaf.clone()));
+        pages.filter(|page| !page.is_empty())
     }
 
     pub fn insert(&mut self, key: &[u8], value: &[u8]) {
@@ -130,26 +102,42 @@ impl ByteMap {
         &mut self,
         changes: impl IntoIterator<Item = (&'a [u8], Option<(H, &'a [u8])>)>,
     ) {
+        self.replace_values(changes, |_, _, _| {});
+    }
+
+    /// As `set_values`. Before each change, `visit` gets the key, its old value, and whether the
+    /// change removes it.
+    pub fn replace_values<'a, H: AsRef<[u8]>>(
+        &mut self,
+        changes: impl IntoIterator<Item = (&'a [u8], Option<(H, &'a [u8])>)>,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>, bool),
+    ) {
         let mut changes = changes.into_iter().peekable();
         while let Some(&(first_key, _)) = changes.peek() {
-            self.copied_bytes += Node::update_page(&mut self.root, first_key, |page| {
-                let mut next = changes.next();
-                while let Some((key, value)) = next {
-                    let position = page.find_key(key);
+            Node::update_page(&mut self.root, first_key, |page| {
+                let mut next = changes.next().map(|change| (page.find_key(first_key), change));
+                while let Some((position, (key, value))) = next {
+                    let (Ok(index) | Err(index)) = position;
+                    let next_index = index + usize::from(value.is_some());
+                    visit(key, position.ok().map(|index| page.get_entry(index).1), value.is_none());
                     if let Ok(index) = position {
                         self.digest = self.digest.wrapping_sub(page.compute_entry_digest(index));
                         self.entry_count -= 1;
                     }
                     if let Some((header, body)) = value {
-                        let (Ok(index) | Err(index)) =
-                            position.inspect_err(|&i| page.open_entry(i));
+                        if position.is_err() {
+                            page.open_entry(index);
+                        }
                         page.set_entry(index, key, &[header.as_ref(), body]);
                         self.digest = self.digest.wrapping_add(page.compute_entry_digest(index));
                         self.entry_count += 1;
                     } else if let Ok(index) = position {
                         page.remove_entry(index);
                     }
-                    next = changes.next_if(|(key, _)| !page.is_overfull() && page.covers_key(key));
+                    let next_change = changes.peek().filter(|_| !page.is_overfull());
+                    let position =
+                        next_change.and_then(|(key, _)| page.find_covered_key(next_index, key));
+                    next = position.and_then(|position| Some((position, changes.next()?)));
                 }
             });
         }
@@ -214,9 +202,12 @@ mod tests {
     fn assert_contents(map: &ByteMap, expected: &BTreeMap<Vec<u8>, Vec<u8>>, start: &[u8]) {
         let entries = expected.range(start.to_vec()..).map(|(key, value)| (&key[..], &value[..]));
         assert!(map.iterate_from(start).eq(entries));
-        let digest = map.iterate_pages().map(Page::compute_digest).fold(0, Digest::wrapping_add);
+        let digest = map
+            .iterate_pages_from(&[])
+            .map(|page| page.compute_digest())
+            .fold(0, Digest::wrapping_add);
         assert_eq!((map.get_digest(), map.len()), (digest, expected.len()));
-        assert!(map.iterate_pages().all(|page| !page.is_overfull()));
+        assert!(map.iterate_pages_from(&[]).all(|page| !page.is_overfull()));
     }
 
     /// The long keys make a tree of several levels.
@@ -253,7 +244,7 @@ mod tests {
             .filter(|number| number % 100 != 0)
             .for_each(|number| map.remove_tuple(&[number]));
         assert_eq!(map.iterate_tuples::<1>(&[]).count(), 100);
-        let page_count = map.iterate_pages().count();
+        let page_count = map.iterate_pages_from(&[]).count();
         assert!(page_count < 20, "{page_count} pages remain");
     }
 }

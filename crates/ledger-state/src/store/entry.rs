@@ -25,6 +25,13 @@ impl Deref for SharedPage {
     }
 }
 
+impl SharedPage {
+    /// Compares by identity.
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 /// A key with its value. It keeps its page allocated, and so is for the duration of one request.
 #[derive(Clone)]
 pub struct Entry {
@@ -53,20 +60,13 @@ pub(super) struct PageHint {
 
 impl PageHint {
     /// Calls `find_page` unless `key` belongs in the previous page.
+    #[inline]
     pub fn find_entry(
         &mut self,
         key: &[u8],
         find_page: impl FnOnce() -> SharedPage,
     ) -> Option<Entry> {
-        let next_index = self.next_index;
-        let near = self.page.as_ref().and_then(|page| {
-            let is_next = next_index < page.len() && page.get_key(next_index) == key;
-            if is_next {
-                Some(Ok(next_index))
-            } else {
-                page.covers_key(key).then(|| page.find_key(key))
-            }
-        });
+        let near = self.page.as_ref().and_then(|page| page.find_covered_key(self.next_index, key));
         let position = near.unwrap_or_else(|| self.page.insert(find_page()).find_key(key));
         self.next_index = position.map_or_else(|index| index, |index| index + 1);
         Some(Entry { index: position.ok()?, page: self.page.clone()? })

@@ -1,11 +1,41 @@
 //! Structs of [`ByteMap`]s, which the hash and the snapshot traverse although their fields are private.
 
-use super::ByteMap;
+use super::{ByteMap, Digest, LayeredMap, SharedPage};
+
+#[derive(Clone, Copy)]
+pub enum MapRef<'a> {
+    Paged(&'a ByteMap),
+    Layered(&'a LayeredMap),
+}
+
+impl<'a> MapRef<'a> {
+    pub fn len(self) -> usize {
+        match self {
+            Self::Paged(map) => map.len(),
+            Self::Layered(map) => map.len(),
+        }
+    }
+
+    pub fn get_digest(self) -> Digest {
+        match self {
+            Self::Paged(map) => map.get_digest(),
+            Self::Layered(map) => map.get_digest(),
+        }
+    }
+
+    pub fn iterate_pages(self) -> Box<dyn Iterator<Item = SharedPage> + 'a> {
+        match self {
+            Self::Paged(map) => Box::new(map.iterate_pages_from(&[])),
+            Self::Layered(map) => Box::new(map.iterate_pages()),
+        }
+    }
+}
 
 pub trait MapSet {
     /// Appends each map with the name of its field. `name` is that of the field that has `self`.
-    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, &'a ByteMap)>);
+    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>);
 
+    /// Omits a [`LayeredMap`].
     fn append_maps_mut<'a>(
         &'a mut self,
         name: &'static str,
@@ -14,8 +44,8 @@ pub trait MapSet {
 }
 
 impl MapSet for ByteMap {
-    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, &'a ByteMap)>) {
-        maps.push((name, self));
+    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>) {
+        maps.push((name, MapRef::Paged(self)));
     }
 
     fn append_maps_mut<'a>(
@@ -25,6 +55,14 @@ impl MapSet for ByteMap {
     ) {
         maps.push((name, self));
     }
+}
+
+impl MapSet for LayeredMap {
+    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>) {
+        maps.push((name, MapRef::Layered(self)));
+    }
+
+    fn append_maps_mut<'a>(&'a mut self, _: &str, _: &mut Vec<(&'static str, &'a mut ByteMap)>) {}
 }
 
 /// Defines a struct whose fields all implement [`MapSet`], and implements that for it. The name of
@@ -43,7 +81,7 @@ macro_rules! define_map_set {
             fn append_maps<'a>(
                 &'a self,
                 _: &'static str,
-                maps: &mut Vec<(&'static str, &'a $crate::store::ByteMap)>,
+                maps: &mut Vec<(&'static str, $crate::store::MapRef<'a>)>,
             ) {
                 $(self.$field.append_maps(stringify!($field), maps);)*
             }

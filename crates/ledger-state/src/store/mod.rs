@@ -6,16 +6,18 @@
 
 mod byte_map;
 mod entry;
+mod layered;
 mod map_set;
 mod page;
 mod table;
 mod tree;
 
-pub use byte_map::{ByteMap, Cursor, EntryCursor, encode_tuple};
+pub use byte_map::{ByteMap, Cursor, encode_tuple};
 pub use entry::{Entry, SharedPage};
+pub use layered::{LayeredCursor, LayeredMap, RecordStore, StoreChange};
 use leasehold_protocol::wire::append_value;
-pub use map_set::MapSet;
 pub(crate) use map_set::define_map_set;
+pub use map_set::{MapRef, MapSet};
 pub use page::Page;
 use serde::Serialize;
 pub use table::{Row, SharedRow, Table};

@@ -1,5 +1,6 @@
 //! A run of sorted entries in one buffer: the unit that a [`super::ByteMap`] copies on write.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use leasehold_protocol::varint::{DecodeError, Reader, write_varint};
@@ -36,6 +37,9 @@ fn encode_key_length(key: &[u8]) -> [u8; KEY_LENGTH_BYTES] {
 }
 
 impl Page {
+    /// A page whose `count_bytes` is greater has a single entry.
+    pub const MAX_SHARED_BYTES: usize = size_of::<Self>() + MAX_BYTES;
+
     pub fn len(&self) -> usize {
         self.ends.len()
     }
@@ -82,18 +86,43 @@ impl Page {
         self.find_key_from(0, key)
     }
 
+    /// Has the result of `find_key` if the page `covers_key`. It is fastest if that result is
+    /// `hint`, as in a run of adjacent keys.
+    #[inline]
+    pub fn find_covered_key(&self, hint: usize, key: &[u8]) -> Option<Result<usize, usize>> {
+        let order = (hint < self.len()).then(|| self.get_key(hint).cmp(key));
+        match order {
+            Some(Ordering::Equal) => Some(Ok(hint)),
+            Some(Ordering::Greater) if hint > 0 && self.get_key(hint - 1) < key => Some(Err(hint)),
+            _ => self.covers_key(key).then(|| self.find_key(key)),
+        }
+    }
+
     /// Ignores the entries before index `low`.
     pub fn find_key_from(&self, mut low: usize, key: &[u8]) -> Result<usize, usize> {
         let mut high = self.len();
         while low < high {
             let middle = low.midpoint(high);
             match self.get_key(middle).cmp(key) {
-                std::cmp::Ordering::Less => low = middle + 1,
-                std::cmp::Ordering::Equal => return Ok(middle),
-                std::cmp::Ordering::Greater => high = middle,
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => high = middle,
             }
         }
         Err(low)
+    }
+
+    /// Reads each cache line of the entries' offsets. The result has no meaning.
+    #[inline]
+    pub(super) fn load_offsets(&self) -> u32 {
+        self.ends.iter().step_by(16).chain(self.ends.last()).fold(0, |bits, end| bits | end)
+    }
+
+    /// The same for the beginning of an entry's key.
+    #[inline]
+    pub(super) fn load_key(&self, index: usize) -> u8 {
+        let start = self.get_start(index);
+        self.data[start] | self.data[(start + 24).min(self.data.len() - 1)]
     }
 
     pub fn compute_entry_digest(&self, index: usize) -> Digest {

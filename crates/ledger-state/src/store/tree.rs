@@ -1,5 +1,7 @@
 //! A copy-on-write B+ tree whose nodes are pages.
 
+use std::hint::{black_box, select_unpredictable};
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -52,6 +54,42 @@ impl Node {
         node
     }
 
+    /// Loads what a lookup of each key reads into the processor's cache. The searches advance in
+    /// lockstep, and each step first loads for all of them, so that their cache misses overlap.
+    pub fn prefetch_leaves(&self, keys: &[&[u8]]) {
+        let mut searches =
+            SmallVec::<[_; 64]>::from_iter(keys.iter().map(|&key| (key, self, 0..0)));
+        while let Some((_, first, _)) = searches.first() {
+            let is_leaf = first.is_leaf();
+            black_box(searches.iter().fold(0, |bits, (_, node, _)| bits | node.page.len()));
+            black_box(
+                searches.iter().fold(0, |bits, (_, node, _)| bits | node.page.load_offsets()),
+            );
+            for (_, node, range) in &mut searches {
+                *range = usize::from(!is_leaf)..node.page.len();
+            }
+            while searches.iter().any(|(_, _, range)| !Range::is_empty(range)) {
+                let open = searches.iter().filter(|(_, _, range)| !Range::is_empty(range));
+                black_box(open.fold(0, |bits, (_, node, range)| {
+                    bits | node.page.load_key(range.start.midpoint(range.end))
+                }));
+                for (key, node, range) in searches.iter_mut().filter(|search| !search.2.is_empty())
+                {
+                    let middle = range.start.midpoint(range.end);
+                    let is_after = node.page.get_key(middle) <= *key;
+                    *range =
+                        select_unpredictable(is_after, middle + 1..range.end, range.start..middle);
+                }
+            }
+            if is_leaf {
+                return;
+            }
+            for (_, node, range) in &mut searches {
+                *node = &node.children[range.start - 1];
+            }
+        }
+    }
+
     /// Yields the leaves from the one in which `start` belongs.
     pub fn iterate_leaves<'a>(
         self: &'a Arc<Self>,
@@ -75,11 +113,9 @@ impl Node {
         }))
     }
 
-    /// Lets `update` change the leaf in which `key` belongs, and then rebalances. Returns the size
-    /// of the shared pages on the path, which it has copied.
-    pub fn update_page(root: &mut Arc<Self>, key: &[u8], update: impl FnOnce(&mut Page)) -> u64 {
-        let copied_bytes =
-            Self::count_shared_bytes(root) + Arc::make_mut(root).update_subtree(key, update);
+    /// Lets `update` change the leaf in which `key` belongs, and then rebalances.
+    pub fn update_page(root: &mut Arc<Self>, key: &[u8], update: impl FnOnce(&mut Page)) {
+        Arc::make_mut(root).update_subtree(key, update);
         while root.page.is_overfull() {
             let mut parent = Self::default();
             parent.insert_child(0, std::mem::take(Arc::make_mut(root)));
@@ -89,7 +125,6 @@ impl Node {
         while let [only_child] = &root.children[..] {
             *root = only_child.clone();
         }
-        copied_bytes
     }
 
     /// Calls `visit` with each node that the tree `successor` does not share.
@@ -129,10 +164,6 @@ impl Node {
         path.into_iter().nth_back(level)
     }
 
-    fn count_shared_bytes(node: &Arc<Self>) -> u64 {
-        if Arc::strong_count(node) > 1 { node.page.count_bytes() as u64 } else { 0 }
-    }
-
     fn is_leaf(&self) -> bool {
         self.children.is_empty()
     }
@@ -141,15 +172,13 @@ impl Node {
         self.page.find_key_from(1, key).unwrap_or_else(|next| next - 1)
     }
 
-    fn update_subtree(&mut self, key: &[u8], update: impl FnOnce(&mut Page)) -> u64 {
+    fn update_subtree(&mut self, key: &[u8], update: impl FnOnce(&mut Page)) {
         if self.is_leaf() {
-            update(&mut self.page);
-            return 0;
+            return update(&mut self.page);
         }
         let index = self.find_child(key);
-        let mut copied_bytes = Self::count_shared_bytes(&self.children[index]);
         let child = Arc::make_mut(&mut self.children[index]);
-        copied_bytes += child.update_subtree(key, update);
+        child.update_subtree(key, update);
         if child.page.is_overfull() {
             self.split_child(index);
         } else if child.page.is_empty() {
@@ -163,7 +192,6 @@ impl Node {
             let child = self.remove_child(index);
             Arc::make_mut(&mut self.children[index - 1]).page.append_page(&child.page);
         }
-        copied_bytes
     }
 
     /// A large value can leave one half overfull, so this recurses.

@@ -17,7 +17,7 @@ pub mod programs;
 pub mod receipts;
 pub mod tasks;
 
-use crate::store::{ByteMap, MapSet, define_map_set};
+use crate::store::{ByteMap, MapRef, MapSet, define_map_set};
 use crate::usage::ChargedMap;
 use crate::{generation, payments, prefixes, privacy, records, usage};
 
@@ -46,7 +46,6 @@ define_map_set! {
 }
 
 pub const CHARGED_MAPS: &[&[ChargedMap]] = &[
-    records::CHARGED_MAPS,
     payments::CHARGED_MAPS,
     archive::CHARGED_MAPS,
     names::CHARGED_MAPS,
@@ -57,13 +56,21 @@ pub const CHARGED_MAPS: &[&[ChargedMap]] = &[
 
 impl Maps {
     /// Returns each map with its name.
-    pub fn list_maps(&self) -> Vec<(&'static str, &ByteMap)> {
+    pub fn list_maps(&self) -> Vec<(&'static str, MapRef<'_>)> {
         let mut maps = Vec::with_capacity(size_of::<Self>() / size_of::<ByteMap>());
         self.append_maps("", &mut maps);
         maps
     }
 
     /// Bypasses the tables, and so is only for loading a state.
+    pub fn set_raw_map(&mut self, name: &str, map: ByteMap) {
+        match name {
+            "records" => self.records = map.into(),
+            _ => *self.get_raw_map(name) = map,
+        }
+    }
+
+    /// The same, for any map but that of the records.
     pub fn get_raw_map(&mut self, name: &str) -> &mut ByteMap {
         let mut maps = Vec::new();
         self.append_maps_mut("", &mut maps);

@@ -11,7 +11,7 @@ use leasehold_protocol::{
 };
 
 use crate::State;
-use crate::store::{ByteMap, MapSet, compute_digest, define_map_set, encode_tuple};
+use crate::store::{ByteMap, MapRef, MapSet, compute_digest, define_map_set, encode_tuple};
 
 define_map_set! {
     struct Models {
@@ -33,7 +33,7 @@ pub type Publication = (Height, ModelKey);
 struct DecodedModels(Arc<BTreeMap<ModelKey, Arc<LazyModel>>>);
 
 impl MapSet for DecodedModels {
-    fn append_maps<'a>(&'a self, _: &str, _: &mut Vec<(&'static str, &'a ByteMap)>) {}
+    fn append_maps<'a>(&'a self, _: &str, _: &mut Vec<(&'static str, MapRef<'a>)>) {}
 
     fn append_maps_mut<'a>(&'a mut self, _: &str, _: &mut Vec<(&'static str, &'a mut ByteMap)>) {}
 }

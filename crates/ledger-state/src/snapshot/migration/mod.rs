@@ -121,7 +121,7 @@ where
         Ok(())
     })?;
     for (name, pages) in names.iter().zip(pages) {
-        *state.maps.get_raw_map(name) = pages.into_map()?;
+        state.maps.set_raw_map(name, pages.into_map()?);
     }
     Ok([state.principals.get_digest(), lease_digest, delegation_digest])
 }
@@ -173,7 +173,8 @@ fn compute_version_2_hash(
 }
 
 fn get_map_digest(state: &State, name: &str) -> Digest {
-    state.maps.clone().get_raw_map(name).get_digest()
+    let mut maps = state.maps.list_maps().into_iter();
+    maps.find(|map| map.0 == name).expect("no map is removed").1.get_digest()
 }
 
 fn count_lease_bytes(state: &mut State) -> io::Result<()> {

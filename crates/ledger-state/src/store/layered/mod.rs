@@ -1,0 +1,228 @@
+//! A persistent ordered map whose changes copy no page of its base.
+//!
+//! It has three layers: the changes of the block in progress, one immutable change set for each
+//! recent block, and a [`RecordStore`] with everything older. See `journal/record-store.md`.
+
+mod change_set;
+mod key_sample;
+mod merge;
+mod record_store;
+mod scan;
+mod stack;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+
+use leasehold_protocol::Height;
+use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
+
+use self::change_set::{ChangeSet, KeyHash, iterate_filtered_prefixes};
+use self::merge::Version;
+use self::record_store::expect_read;
+pub use self::record_store::{RecordStore, StoreChange};
+use self::scan::{Changes, MAX_READ_PAGES, compute_next_key};
+use self::stack::{Stack, StackCursor, find_change};
+use super::entry::PageHint;
+use super::{ByteMap, Digest, Entry, Page, SharedPage};
+
+/// The block that finds a change set of this age merges it, because no other thread has.
+const MAX_UNMERGED_BLOCKS: u64 = FEED_RETENTION_BLOCKS + 8;
+/// What a change counts as copied beyond the old entry: its own entry, and the page that its merge
+/// copies, which is retained for 2 blocks instead of 44.
+const CHANGE_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone)]
+pub struct LayeredMap {
+    open_changes: ChangeSet,
+    sealed: Arc<Version>,
+    /// Both cover the entries of `sealed` whose keys are not in `open_changes`.
+    sealed_digest: Digest,
+    sealed_count: usize,
+    copied_bytes: u64,
+}
+
+pub struct LayeredCursor<'a> {
+    open_changes: &'a ChangeSet,
+    open_hint: PageHint,
+    sealed: StackCursor,
+}
+
+impl LayeredCursor<'_> {
+    /// Precedes the lookups of `keys`, and overlaps their cache misses if they are scattered.
+    pub fn prefetch_keys<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) {
+        self.sealed.prefetch_keys(keys);
+    }
+
+    pub fn find_entry(&mut self, key: &[u8]) -> Option<Entry> {
+        find_change(self.open_changes, &mut self.open_hint, key)
+            .unwrap_or_else(|| self.sealed.find_entry(key))
+    }
+}
+
+impl Default for LayeredMap {
+    fn default() -> Self {
+        ByteMap::default().into()
+    }
+}
+
+impl From<ByteMap> for LayeredMap {
+    fn from(map: ByteMap) -> Self {
+        let (digest, entry_count) = (map.get_digest(), map.len());
+        Self::new(Arc::new(map), digest, entry_count)
+    }
+}
+
+impl LayeredMap {
+    /// `digest` and `entry_count` are those of the entries of `base`.
+    pub fn new(base: Arc<dyn RecordStore>, digest: Digest, entry_count: usize) -> Self {
+        Self {
+            open_changes: ChangeSet::default(),
+            sealed: Version::create_root(base),
+            sealed_digest: digest,
+            sealed_count: entry_count,
+            copied_bytes: 0,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sealed_count + self.open_changes.values.len()
+    }
+
+    /// Equals that of a [`ByteMap`] with the same entries.
+    pub fn get_digest(&self) -> Digest {
+        self.sealed_digest.wrapping_add(self.open_changes.values.get_digest())
+    }
+
+    /// Returns a running total of the memory that changes have made earlier versions retain.
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.copied_bytes
+    }
+
+    pub fn create_cursor(&self) -> LayeredCursor<'_> {
+        let sealed = StackCursor::new(self.sealed.load_stack());
+        LayeredCursor { open_changes: &self.open_changes, open_hint: PageHint::default(), sealed }
+    }
+
+    pub fn find_entry(&self, key: &[u8]) -> Option<Entry> {
+        self.create_cursor().find_entry(key)
+    }
+
+    /// Yields the entries whose key has `prefix` and is at least `start`. Between them are the keys
+    /// of unmerged deletions, which differ between nodes, so that the caller can bound its work.
+    pub fn iterate_prefix<'a>(
+        &self,
+        prefix: &'a [u8],
+        start: &[u8],
+    ) -> impl Iterator<Item = StoreChange> + use<'a> {
+        let (stack, start) = (self.sealed.load_stack(), start.max(prefix));
+        let changes = self.scan_changes(&stack, prefix, start);
+        let entries = changes.apply_to_store(stack.base.clone(), start);
+        entries.take_while(move |entry| entry.get_key().starts_with(prefix))
+    }
+
+    /// Yields all entries, in pages that are not empty. A slow consumer retains no merged base.
+    pub fn iterate_pages(&self) -> impl Iterator<Item = SharedPage> {
+        let mut next_start = Some(Vec::new());
+        let read_segment = move || {
+            let (start, stack) = (next_start.take()?, self.sealed.load_stack());
+            let pages = expect_read(stack.base.read_pages(&start, MAX_READ_PAGES));
+            next_start = pages.last().map(|page| compute_next_key(page.get_last_key()));
+            Some(self.scan_changes(&stack, &[], &start).apply_to_pages(&pages, &start))
+        };
+        std::iter::from_fn(read_segment).flatten()
+    }
+
+    /// Sets each key to the concatenation of a header and a body, or removes it. Calls
+    /// `visit_replaced` with the key and the value of each entry that it replaces or removes.
+    pub fn set_values<'a, H: AsRef<[u8]>>(
+        &mut self,
+        changes: impl IntoIterator<Item = (&'a [u8], Option<(H, &'a [u8])>)>,
+        mut visit_replaced: impl FnMut(&[u8], &[u8]),
+    ) {
+        let mut sealed = StackCursor::new(self.sealed.load_stack());
+        let ChangeSet { values, deletions } = &mut self.open_changes;
+        values.replace_values(changes, |key, old_value, is_deletion| {
+            let was_deleted = deletions.len() > 0 && deletions.get_value(key).is_some();
+            match (was_deleted, is_deletion) {
+                (false, true) => deletions.insert(key, &[]),
+                (true, false) => deletions.remove(key),
+                _ => {}
+            }
+            if let Some(old_value) = old_value {
+                return visit_replaced(key, old_value);
+            } else if was_deleted {
+                return;
+            }
+            let retained_bytes = match sealed.find_entry(key) {
+                Some(entry) => {
+                    visit_replaced(key, entry.get_value());
+                    let digest = entry.page.compute_entry_digest(entry.index);
+                    self.sealed_digest = self.sealed_digest.wrapping_sub(digest);
+                    self.sealed_count -= 1;
+                    entry.get_value().len()
+                }
+                // The merge copies the neighboring entry, which can be larger than a page.
+                None => sealed.count_page_bytes(key).saturating_sub(Page::MAX_SHARED_BYTES),
+            };
+            self.copied_bytes += (key.len() + retained_bytes + CHANGE_OVERHEAD_BYTES) as u64;
+        });
+    }
+
+    /// Ends block `height`, whose changes become an immutable set.
+    pub fn seal_changes(&mut self, height: Height) {
+        if self.open_changes.count_keys() > 0 {
+            (self.sealed_digest, self.sealed_count) = (self.get_digest(), self.len());
+            let changes = std::mem::take(&mut self.open_changes);
+            self.sealed = self.sealed.create_successor(height, changes);
+        }
+        let oldest_height = self.sealed.load_stack().sets.last().map(|set| set.height);
+        if oldest_height.is_some_and(|oldest| oldest + MAX_UNMERGED_BLOCKS <= height) {
+            self.merge_in_memory(Height(height.0 - MAX_UNMERGED_BLOCKS));
+        }
+    }
+
+    /// Moves the change sets up to `height` into the base, for all versions that have them.
+    pub fn merge_changes(&self, height: Height) -> io::Result<()> {
+        self.sealed.merge_sets(height)
+    }
+
+    /// Calls `visit` for each page of the base that merging `successor`, the next block's version,
+    /// replaces. It gets the page's size, and a test of whether another version has that page. Of a
+    /// large block it gets a sample, with the sizes scaled up.
+    pub fn visit_replaced_pages(
+        &self,
+        successor: &Self,
+        mut visit: impl FnMut(u64, &dyn Fn(&Self) -> bool),
+    ) {
+        if Arc::ptr_eq(&self.sealed, &successor.sealed) {
+            return;
+        }
+        // Afterwards this version and each earlier one have all their entries in their bases.
+        self.merge_in_memory(Height(u64::MAX));
+        let stack = self.sealed.load_stack();
+        for (key, page, byte_count) in successor.sealed.changed_keys.iterate_pages(&*stack.base) {
+            let has_page = |map: &Self| {
+                expect_read(map.sealed.load_stack().base.find_page(key)).is_same(&page)
+            };
+            visit(byte_count, &has_page);
+        }
+    }
+
+    fn merge_in_memory(&self, height: Height) {
+        if !self.sealed.load_stack().base.is_durable() {
+            self.merge_changes(height).expect("a store in memory accepts every batch");
+        }
+    }
+
+    /// May omit the changes of keys without `prefix`.
+    fn scan_changes(&self, stack: &Stack, prefix: &[u8], start: &[u8]) -> Changes {
+        let mut sets = vec![&self.open_changes];
+        match iterate_filtered_prefixes(prefix).last().map(KeyHash::new) {
+            Some(hash) => sets.extend(stack.iterate_candidates(hash).map(|(_, changes)| changes)),
+            None => sets.extend(stack.sets.iter().map(|set| &set.changes)),
+        }
+        Changes::new(sets.into_iter(), start)
+    }
+}

@@ -1,0 +1,94 @@
+//! The interface to the entries that no recent block has changed, and its implementation in memory.
+
+use std::io;
+use std::sync::Arc;
+
+use leasehold_protocol::Height;
+
+use crate::store::{ByteMap, Entry, SharedPage};
+
+/// The lookups whose cache misses overlap.
+const PREFETCH_KEYS: usize = 64;
+
+/// A new value of a key, or its deletion.
+pub struct StoreChange {
+    pub(super) entry: Entry,
+    pub(super) is_deletion: bool,
+}
+
+impl StoreChange {
+    pub(crate) fn to_entry(&self) -> Option<&Entry> {
+        (!self.is_deletion).then_some(&self.entry)
+    }
+
+    #[inline]
+    pub fn get_key(&self) -> &[u8] {
+        self.entry.get_key()
+    }
+
+    pub fn get_value(&self) -> Option<&[u8]> {
+        self.to_entry().map(Entry::get_value)
+    }
+}
+
+/// One immutable version of an ordered map of byte strings.
+pub trait RecordStore: Send + Sync {
+    /// Returns consecutive entries, possibly none, which include that of `key` if it has one.
+    fn find_page(&self, key: &[u8]) -> io::Result<SharedPage>;
+
+    /// Returns up to `max_count` consecutive pages, of which none is empty. The first one has the
+    /// least key that is at least `start`, and may have lower keys. Without such a key there is none.
+    fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>>;
+
+    /// Makes the lookups of `keys` that follow cheaper. It affects no result.
+    fn prefetch_keys(&self, _keys: &[&[u8]]) {}
+
+    /// Returns the version at `height`, which differs from this one by `changes`. Their keys ascend.
+    fn write_batch(
+        &self,
+        height: Height,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> io::Result<Arc<dyn RecordStore>>;
+
+    /// Whether a batch outlives the process. Such a store is written only on request, because its
+    /// height must be an agreed one, and only its latest version accepts a batch.
+    fn is_durable(&self) -> bool;
+}
+
+impl RecordStore for ByteMap {
+    fn find_page(&self, key: &[u8]) -> io::Result<SharedPage> {
+        Ok(self.get_page(key))
+    }
+
+    fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>> {
+        let pages = self.iterate_pages_from(start);
+        Ok(pages.skip_while(|page| page.get_last_key() < start).take(max_count).collect())
+    }
+
+    fn prefetch_keys(&self, keys: &[&[u8]]) {
+        keys.chunks(PREFETCH_KEYS).for_each(|keys| self.get_root().prefetch_leaves(keys));
+    }
+
+    fn write_batch(
+        &self,
+        _: Height,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> io::Result<Arc<dyn RecordStore>> {
+        let (mut map, changes) = (self.clone(), Vec::from_iter(changes));
+        map.set_values(
+            changes
+                .iter()
+                .map(|change| (change.get_key(), change.get_value().map(|value| ([], value)))),
+        );
+        Ok(Arc::new(map))
+    }
+
+    fn is_durable(&self) -> bool {
+        false
+    }
+}
+
+/// A block's results must not depend on a failed read, so the process stops.
+pub(super) fn expect_read<T>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|error| panic!("cannot read the record store: {error}"))
+}
