@@ -325,7 +325,9 @@ impl SequencerThread {
         }
         let histogram = self.node.0.metrics.block_steps.get_or_create(&[("step", step)]);
         histogram.observe((now - start_time).as_secs_f64());
-        tracing::debug!(step, duration = ?(now - start_time), "finished a step of a block");
+        // Only the last step finds its own block published.
+        let height = self.sequencer.get_view().get_height().0 + u64::from(step != "commit");
+        tracing::debug!(target: "timeline", step, height, duration = ?(now - start_time));
         now
     }
 

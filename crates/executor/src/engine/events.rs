@@ -428,7 +428,9 @@ impl Engine {
         let Some(commit) = self.checkpointer.commits.take_included(id, height) else { return 0 };
         self.lease.confirm_renewal(&commit.renewal, height, expiry_height);
         self.voters.transfers.loader.confirm_intake_limit(commit.intake_limit);
-        let work_bytes = commit.checkpoints.len() * CHECKPOINT_BYTES;
+        let (checkpoint_count, is_late) = (commit.checkpoints.len(), height > commit.target_height);
+        tracing::debug!(target: "timeline", step = "notify", height = height.0, checkpoint_count, is_late);
+        let work_bytes = checkpoint_count * CHECKPOINT_BYTES;
         self.delegations
             .prefetch_committed(commit.checkpoints.iter().map(|sent| sent.incarnation.index));
         for sent in commit.checkpoints {

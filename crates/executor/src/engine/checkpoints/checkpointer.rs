@@ -340,6 +340,7 @@ impl Checkpointer {
         if credit.height <= context.height {
             return;
         }
+        tracing::debug!(target: "timeline", step = "credit", height = credit.height.0);
         if let Some(plan) = self.plan.take() {
             self.finish_plan(context, plan);
         }
@@ -429,6 +430,9 @@ impl Checkpointer {
         }
         if plan.spent_write_count > 0 {
             tracing::debug!(
+                target: "timeline",
+                step = "encode",
+                height = plan.target_height.0,
                 duration_ms = (context.now - plan.pacer.get_start()).as_millis(),
                 extra_margin_ms = self.extra_margin.as_millis(),
                 writes = plan.spent_write_count,
