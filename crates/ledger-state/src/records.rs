@@ -4,6 +4,8 @@
 //! and the key's ID in it, if it has one. The value of a locked key is in the latest delegation with that
 //! origin. A lock outlives its delegation until the key changes or cleanup copies the value back.
 
+use std::sync::Arc;
+
 use leasehold_protocol::{
     DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId, RecordIndex,
     RecordMetadata, RecordSet, Records, UsageKind, Version,
@@ -13,7 +15,9 @@ use smallvec::SmallVec;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldAmounts;
-use crate::store::{ByteMap, Entry, LayeredCursor, LayeredMap, define_map_set};
+use crate::store::{
+    ByteMap, Entry, LayeredCursor, LayeredMap, RecordStore, SharedPage, define_map_set,
+};
 use crate::usage::Charge;
 
 define_map_set! {
@@ -313,6 +317,17 @@ impl State {
     /// all that descend from it. That changes no contents, so any thread may do it at any time.
     pub fn merge_changes(&self) -> std::io::Result<()> {
         self.maps.records.merge_changes(self.get_height())
+    }
+
+    pub fn iterate_record_pages(&self) -> impl Iterator<Item = SharedPage> {
+        self.maps.records.iterate_pages()
+    }
+
+    /// Returns this state with its records in `store`, which has those of `iterate_record_pages`.
+    pub fn with_record_store(&self, store: Arc<dyn RecordStore>) -> Self {
+        let (mut state, records) = (self.clone(), &self.maps.records);
+        state.maps.records.records = LayeredMap::new(store, records.get_digest(), records.len());
+        state
     }
 
     /// Replaces the value or the lock of each key. The keys are distinct.

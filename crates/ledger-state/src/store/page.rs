@@ -40,6 +40,11 @@ impl Page {
     /// A page whose `count_bytes` is greater has a single entry.
     pub const MAX_SHARED_BYTES: usize = size_of::<Self>() + MAX_BYTES;
 
+    pub fn from_entry(key: &[u8], value: &[u8]) -> Self {
+        let data = [&encode_key_length(key), key, value].concat();
+        Self { ends: SmallVec::from_slice(&[data.len() as u32]), data }
+    }
+
     pub fn len(&self) -> usize {
         self.ends.len()
     }

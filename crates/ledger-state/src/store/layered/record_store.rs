@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leasehold_protocol::Height;
 
-use crate::store::{ByteMap, Entry, SharedPage};
+use crate::store::{ByteMap, Entry, Page, SharedPage};
 
 /// The lookups whose cache misses overlap.
 const PREFETCH_KEYS: usize = 64;
@@ -17,6 +17,11 @@ pub struct StoreChange {
 }
 
 impl StoreChange {
+    pub fn new(key: &[u8], value: Option<&[u8]>) -> Self {
+        let page = Page::from_entry(key, value.unwrap_or_default()).into();
+        Self { entry: Entry { page, index: 0 }, is_deletion: value.is_none() }
+    }
+
     pub(crate) fn to_entry(&self) -> Option<&Entry> {
         (!self.is_deletion).then_some(&self.entry)
     }

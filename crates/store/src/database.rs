@@ -1,0 +1,113 @@
+//! fjall's settings, and all that depends on its undocumented parts, for which its version is pinned.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use fjall::config::PinningPolicy;
+use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, Snapshot};
+use leasehold_ledger_state::StoreChange;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::errors::{convert_error, create_corruption_error};
+
+const KEYSPACE_NAME: &str = "records";
+
+pub struct Database {
+    pub directory: PathBuf,
+    pub keyspace: Keyspace,
+    database: fjall::Database,
+}
+
+/// Without worker threads only `compact_tables` compacts. A worker would take one step for each
+/// batch, however many are due, and would report a failure only to the log.
+fn open_database(directory: &Path, cache_bytes: u64) -> io::Result<fjall::Database> {
+    let builder = fjall::Database::builder(directory).cache_size(cache_bytes);
+    builder.worker_threads_unchecked(0).open().map_err(convert_error)
+}
+
+/// A cold lookup then reads one block.
+fn create_keyspace_options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .index_block_pinning_policy(PinningPolicy::all(true))
+        .filter_block_pinning_policy(PinningPolicy::all(true))
+        .index_block_partitioning_policy(PinningPolicy::all(false))
+        .filter_block_partitioning_policy(PinningPolicy::all(false))
+}
+
+/// fjall writes the checksum of each list of tables, but does not verify it. It also deletes the
+/// tables that a corrupt list omits.
+fn verify_manifests(directory: &Path) -> io::Result<()> {
+    for keyspace in fs::read_dir(directory.join("keyspaces"))? {
+        let path = keyspace?.path();
+        let current = fs::read(path.join("current"))?;
+        let (&id, rest) = current.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+        let manifest_path = path.join(format!("v{}", u64::from_le_bytes(id)));
+        if !rest.starts_with(&xxh3_128(&fs::read(&manifest_path)?).to_le_bytes()) {
+            let message = format!("{} does not match its checksum", manifest_path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+    }
+    // Without this file fjall would create a database.
+    fs::metadata(directory.join("version")).map(drop)
+}
+
+impl Database {
+    pub fn create(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
+        Self::new(directory, open_database(directory, cache_bytes)?)
+    }
+
+    pub fn open(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
+        fs::metadata(directory)?;
+        verify_manifests(directory).map_err(convert_error)?;
+        let database = open_database(directory, cache_bytes)?;
+        if !database.keyspace_exists(KEYSPACE_NAME) {
+            return Err(create_corruption_error("its keyspace is missing"));
+        }
+        Self::new(directory, database)
+    }
+
+    fn new(directory: &Path, database: fjall::Database) -> io::Result<Self> {
+        let keyspace = database.keyspace(KEYSPACE_NAME, create_keyspace_options);
+        Ok(Self {
+            directory: directory.to_owned(),
+            keyspace: keyspace.map_err(convert_error)?,
+            database,
+        })
+    }
+
+    pub fn create_snapshot(&self) -> Snapshot {
+        self.database.snapshot()
+    }
+
+    /// Applies all of `changes` and syncs them, or applies none.
+    pub fn write_batch(&self, changes: impl Iterator<Item = StoreChange>) -> io::Result<()> {
+        let mut ingestion = self.keyspace.start_ingestion().map_err(convert_error)?;
+        let mut previous_key = Vec::new();
+        for change in changes {
+            let key = change.get_key();
+            // fjall would panic.
+            if key <= &previous_key[..] {
+                let message = format!("the key {key:02x?} does not sort after {previous_key:02x?}");
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+            }
+            key.clone_into(&mut previous_key);
+            let result = match change.get_value() {
+                Some(value) => ingestion.write(key, value),
+                None => ingestion.write_tombstone(key),
+            };
+            result.map_err(convert_error)?;
+        }
+        ingestion.finish().map_err(convert_error)
+    }
+
+    /// Returns once no compaction is due.
+    pub fn compact_tables(&self) -> io::Result<()> {
+        loop {
+            let version_id = self.keyspace.tree.current_version().id();
+            self.keyspace.compact().map_err(convert_error)?;
+            if self.keyspace.tree.current_version().id() == version_id {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! Separates corruption, after which a node copies the state from its peers, from other failures.
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use fjall::LsmError;
+
+pub fn create_corruption_error(cause: impl Display) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("it is corrupt: {cause}"))
+}
+
+/// `error` is from an operation on the files of an existing store.
+pub fn convert_error(error: impl Into<fjall::Error>) -> io::Error {
+    match error.into() {
+        fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => {
+            match error.kind() {
+                ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+                    create_corruption_error(error)
+                }
+                _ => error,
+            }
+        }
+        fjall::Error::Locked => io::Error::new(ErrorKind::ResourceBusy, "it is already open"),
+        error => create_corruption_error(error),
+    }
+}
+
+pub fn add_directory(error: io::Error, directory: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("the record store {}: {error}", directory.display()))
+}

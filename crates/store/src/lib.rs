@@ -1,0 +1,182 @@
+//! A [`RecordStore`] on disk, in fjall. Nodes do not use it yet: see `journal/record-store.md`.
+//!
+//! A batch is written as sorted tables, which one rename adds to the store together with their
+//! height. So nothing passes through fjall's journal, and a crash leaves exactly one height.
+//!
+//! An error of the kind `InvalidData` means that the store is corrupt.
+
+mod database;
+mod errors;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::{fs, io};
+
+use fjall::{Readable, Snapshot};
+use leasehold_ledger_state::{Page, RecordStore, SharedPage, StoreChange};
+use leasehold_protocol::Height;
+
+use self::database::Database;
+use self::errors::{add_directory, convert_error, create_corruption_error};
+
+const FORMAT_VERSION: u8 = 1;
+/// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not
+/// sort before it, or that is empty. A record's key is nonempty UTF-8, which has no such byte.
+const HEIGHT_KEY: &[u8] = &[0xff];
+
+struct Shared {
+    database: Database,
+    /// The number of the version that accepts a batch. After a failed batch none does, because the
+    /// files may have either height.
+    writable_number: Mutex<Option<u64>>,
+}
+
+/// One version of the store. It keeps its files, so old versions cost disk space.
+pub struct DiskStore {
+    snapshot: Snapshot,
+    height: Height,
+    /// Counts the batches since the store was opened.
+    number: u64,
+    shared: Arc<Shared>,
+}
+
+impl DiskStore {
+    /// Creates `directory` with the entries of `pages`, whose keys ascend, in bounded memory. The
+    /// directory exists only once it is complete.
+    pub fn create(
+        directory: &Path,
+        cache_bytes: u64,
+        height: Height,
+        pages: &mut dyn Iterator<Item = SharedPage>,
+    ) -> io::Result<Self> {
+        let mut create_directory = || {
+            if directory.try_exists()? {
+                return Err(io::ErrorKind::AlreadyExists.into());
+            }
+            let partial_directory = directory.with_added_extension("partial");
+            if partial_directory.try_exists()? {
+                fs::remove_dir_all(&partial_directory)?;
+            }
+            let database = Database::create(&partial_directory, cache_bytes)?;
+            let changes = pages.flat_map(|page| {
+                (0..page.len()).map(move |index| {
+                    let (key, value) = page.get_entry(index);
+                    StoreChange::new(key, Some(value))
+                })
+            });
+            database.write_batch(changes.chain([encode_height(height)]))?;
+            database.compact_tables()?;
+            drop(database);
+            fs::rename(&partial_directory, directory)?;
+            fs::File::open(directory.join(".."))?.sync_all()
+        };
+        create_directory().map_err(|error| add_directory(error, directory))?;
+        Self::open(directory, cache_bytes)
+    }
+
+    /// Returns the version of the last complete batch, or `NotFound` if `directory` does not exist.
+    pub fn open(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
+        let open_directory = || {
+            let database = Database::open(directory, cache_bytes)?;
+            let snapshot = database.create_snapshot();
+            let value = snapshot.get(&database.keyspace, HEIGHT_KEY).map_err(convert_error)?;
+            let height = decode_height(value.as_deref().unwrap_or_default())?;
+            let shared = Arc::new(Shared { database, writable_number: Mutex::new(Some(0)) });
+            Ok(Self { snapshot, height, number: 0, shared })
+        };
+        open_directory().map_err(|error| add_directory(error, directory))
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.height
+    }
+
+    fn write_changes(
+        &self,
+        height: Height,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> io::Result<Self> {
+        let Shared { database, writable_number } = &*self.shared;
+        let mut writable_number = writable_number.lock().expect("no thread panics with the lock");
+        if height < self.height
+            || writable_number.take_if(|&mut number| number == self.number).is_none()
+        {
+            let message = format!(
+                "the version at height {} cannot take a batch at height {height}: \
+                 it is later, or not the latest, or a batch has failed",
+                self.height
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        // Compaction comes first, so that its failure never follows a complete batch.
+        database.compact_tables()?;
+        database.write_batch(changes.chain([encode_height(height)]))?;
+        let number = *writable_number.insert(self.number + 1);
+        Ok(Self {
+            snapshot: database.create_snapshot(),
+            height,
+            number,
+            shared: self.shared.clone(),
+        })
+    }
+
+    fn convert_read_error(&self, error: fjall::Error) -> io::Error {
+        add_directory(convert_error(error), &self.shared.database.directory)
+    }
+}
+
+impl RecordStore for DiskStore {
+    fn find_page(&self, key: &[u8]) -> io::Result<SharedPage> {
+        let value = self.snapshot.get(&self.shared.database.keyspace, key);
+        let value =
+            value.map_err(|error| self.convert_read_error(error))?.filter(|_| key < HEIGHT_KEY);
+        Ok(value.map(|value| Page::from_entry(key, &value)).unwrap_or_default().into())
+    }
+
+    fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>> {
+        let (mut pages, mut page) = (Vec::new(), Page::default());
+        let range = start.min(HEIGHT_KEY)..HEIGHT_KEY;
+        for entry in self.snapshot.range(&self.shared.database.keyspace, range) {
+            let (key, value) =
+                entry.into_inner().map_err(|error| self.convert_read_error(error))?;
+            while !page.try_push(&key, &[&value]) {
+                pages.push(std::mem::take(&mut page).into());
+                if pages.len() >= max_count {
+                    return Ok(pages);
+                }
+            }
+        }
+        pages.extend((!page.is_empty()).then(|| page.into()));
+        Ok(pages)
+    }
+
+    fn write_batch(
+        &self,
+        height: Height,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> io::Result<Arc<dyn RecordStore>> {
+        let result = self.write_changes(height, changes);
+        Ok(Arc::new(result.map_err(|error| add_directory(error, &self.shared.database.directory))?))
+    }
+
+    fn is_durable(&self) -> bool {
+        true
+    }
+}
+
+fn encode_height(height: Height) -> StoreChange {
+    StoreChange::new(HEIGHT_KEY, Some(&[&[FORMAT_VERSION][..], &height.0.to_le_bytes()].concat()))
+}
+
+fn decode_height(value: &[u8]) -> io::Result<Height> {
+    if let Some(version) = value.first().filter(|&&version| version != FORMAT_VERSION) {
+        let message =
+            format!("its format version is {version}, and this program reads {FORMAT_VERSION}");
+        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    }
+    let bytes = value.get(1..).and_then(|bytes| bytes.try_into().ok());
+    bytes
+        .map(u64::from_le_bytes)
+        .map(Height)
+        .ok_or_else(|| create_corruption_error("it has no height"))
+}

@@ -1,0 +1,350 @@
+//! The store on real files, under the state machine and under faults.
+
+#[allow(dead_code, unused_imports, unused_macros)]
+#[path = "../../ledger-state/tests/state_machine/fixture.rs"]
+mod fixture;
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use fixture::*;
+use leasehold_ledger_state::{Page, RecordStore, SharedPage, State, StoreChange};
+use leasehold_store::DiskStore;
+
+type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
+
+const CACHE_BYTES: u64 = 1 << 20;
+/// Makes `write_batches_in_child_process` write to that directory.
+const DIRECTORY_VARIABLE: &str = "LEASEHOLD_TEST_STORE";
+const FLIPS_PER_FILE: usize = 100;
+const CHILD_KEY_COUNT: u64 = 6000;
+
+/// Batch `height` changes a third of the keys, of which it deletes some.
+fn list_changes(height: u64, key_count: u64) -> impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)> {
+    (height % 3..key_count).step_by(3).map(move |index| {
+        let value = format!("{height:040}/{index:040}").into_bytes();
+        (
+            format!("key/{index:06}").into_bytes(),
+            (!(index + height).is_multiple_of(7)).then_some(value),
+        )
+    })
+}
+
+fn compute_entries(height: u64, key_count: u64) -> Entries {
+    let changes =
+        (height.saturating_sub(2)..=height).flat_map(|height| list_changes(height, key_count));
+    changes.filter_map(|(key, value)| Some((key, value?))).collect()
+}
+
+fn create_store(directory: &Path, key_count: u64) -> io::Result<DiskStore> {
+    let entries = compute_entries(0, key_count).into_iter();
+    let mut pages = entries.map(|(key, value)| Page::from_entry(&key, &value).into());
+    DiskStore::create(directory, CACHE_BYTES, Height(0), &mut pages)
+}
+
+fn write_batch(
+    store: &dyn RecordStore,
+    height: u64,
+    key_count: u64,
+) -> io::Result<Arc<dyn RecordStore>> {
+    let mut changes = list_changes(height, key_count)
+        .map(|(key, value)| StoreChange::new(&key, value.as_deref()));
+    store.write_batch(Height(height), &mut changes)
+}
+
+fn write_batches(directory: &Path, last_height: u64, key_count: u64) {
+    let store: Arc<dyn RecordStore> = Arc::new(create_store(directory, key_count).unwrap());
+    (1..=last_height).fold(store, |store, height| write_batch(&*store, height, key_count).unwrap());
+}
+
+/// Reads every key by a scan and by a lookup.
+fn read_entries(store: &dyn RecordStore, key_count: u64) -> io::Result<Entries> {
+    let list_entries = |pages: &[SharedPage]| {
+        let entries =
+            pages.iter().flat_map(|page| (0..page.len()).map(|index| page.get_entry(index)));
+        Vec::from_iter(entries.map(|(key, value)| (key.to_vec(), value.to_vec())))
+    };
+    let (mut scanned, mut start) = (Vec::new(), Vec::new());
+    while let pages = store.read_pages(&start, 3)?
+        && let Some(last) = pages.last()
+    {
+        assert!(pages.len() <= 3);
+        start = [last.get_last_key(), &[0]].concat();
+        scanned.extend(list_entries(&pages));
+    }
+    let pages = (0..key_count).map(|index| store.find_page(format!("key/{index:06}").as_bytes()));
+    assert!(
+        list_entries(&pages.collect::<io::Result<Vec<_>>>()?) == scanned,
+        "lookups differ from the scan"
+    );
+    Ok(Entries::from_iter(scanned))
+}
+
+/// Returns the store's height, whose entries it must have.
+fn verify_store(directory: &Path, key_count: u64) -> io::Result<u64> {
+    let store = DiskStore::open(directory, CACHE_BYTES)?;
+    let Height(height) = store.get_height();
+    assert!(
+        read_entries(&store, key_count)? == compute_entries(height, key_count),
+        "wrong entries at height {height}"
+    );
+    Ok(height)
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+fn create_directory() -> (tempfile::TempDir, PathBuf) {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("records");
+    (parent, directory)
+}
+
+/// Creates or opens the store, and prints each height once it is synced, until a batch fails.
+#[test]
+#[ignore = "other tests run it as their child process"]
+fn write_batches_in_child_process() -> io::Result<()> {
+    let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from) else {
+        return Ok(());
+    };
+    println!("started");
+    let store = match DiskStore::open(&directory, CACHE_BYTES) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            create_store(&directory, CHILD_KEY_COUNT)?
+        }
+        result => result?,
+    };
+    let (first_height, mut store): (_, Arc<dyn RecordStore>) =
+        (store.get_height().0, Arc::new(store));
+    for height in first_height..first_height + 200 {
+        println!("height {height}");
+        store = write_batch(&*store, height + 1, CHILD_KEY_COUNT)?;
+    }
+    Ok(())
+}
+
+fn create_child_command(directory: &Path, shell_setup: &str) -> Command {
+    let mut command = Command::new("sh");
+    let script =
+        format!("{shell_setup} exec \"$0\" --ignored --nocapture write_batches_in_child_process");
+    command
+        .arg("-c")
+        .arg(script)
+        .arg(std::env::current_exe().unwrap())
+        .env(DIRECTORY_VARIABLE, directory);
+    command
+}
+
+fn parse_height(line: &str) -> Option<u64> {
+    line.strip_prefix("height ")?.parse().ok()
+}
+
+#[test]
+fn each_version_keeps_its_entries_through_later_batches_and_compactions() {
+    let (_parent, directory) = create_directory();
+    let mut versions: Vec<Arc<dyn RecordStore>> =
+        vec![Arc::new(create_store(&directory, 600).unwrap())];
+    for height in 1..=20 {
+        versions.push(write_batch(&*versions[height as usize - 1], height, 600).unwrap());
+    }
+    for (height, version) in (0..).zip(&versions) {
+        assert_eq!(read_entries(&**version, 600).unwrap(), compute_entries(height, 600));
+    }
+    drop(versions);
+    assert_eq!(verify_store(&directory, 600).unwrap(), 20);
+}
+
+#[test]
+fn frees_the_files_of_dropped_versions() {
+    let (_parent, directory) = create_directory();
+    let mut store: Arc<dyn RecordStore> = Arc::new(create_store(&directory, 3000).unwrap());
+    let sizes = Vec::from_iter((1..=60).map(|height| {
+        store = write_batch(&*store, height, 3000).unwrap();
+        let files = list_files(&directory.join("keyspaces"));
+        files.iter().map(|path| path.metadata().unwrap().len()).sum::<u64>()
+    }));
+    assert!(
+        sizes[40..].iter().max().unwrap() * 4 < sizes[..20].iter().max().unwrap() * 5,
+        "{sizes:?}"
+    );
+}
+
+#[test]
+fn refuses_misuse_and_keeps_its_entries() {
+    let (_parent, directory) = create_directory();
+    let get_kind = |result: io::Result<DiskStore>| result.err().unwrap().kind();
+    assert_eq!(get_kind(DiskStore::open(&directory, CACHE_BYTES)), ErrorKind::NotFound);
+    let first = create_store(&directory, 60).unwrap();
+    assert_eq!(get_kind(create_store(&directory, 6)), ErrorKind::AlreadyExists);
+    assert_eq!(get_kind(DiskStore::open(&directory, CACHE_BYTES)), ErrorKind::ResourceBusy);
+    let second = write_batch(&first, 1, 60).unwrap();
+    for (store, height) in [(&first as &dyn RecordStore, 2), (&*second, 0)] {
+        assert_eq!(write_batch(store, height, 60).err().unwrap().kind(), ErrorKind::InvalidInput);
+    }
+    for key in [&[][..], &[0xff]] {
+        assert!(second.find_page(key).unwrap().is_empty());
+    }
+    assert!(second.read_pages(&[0xff, 0], 1).unwrap().is_empty());
+    drop((first, second));
+
+    for keys in [[&b"a"[..], &[0xff]], [b"", b"a"], [b"b", b"a"]] {
+        let store = DiskStore::open(&directory, CACHE_BYTES).unwrap();
+        let mut changes = keys.into_iter().map(|key| StoreChange::new(key, Some(b"value")));
+        let error = store.write_batch(Height(2), &mut changes).err().unwrap();
+        assert_eq!(error.kind(), ErrorKind::InvalidInput, "{error}");
+        assert!(write_batch(&store, 2, 60).is_err());
+    }
+    assert_eq!(verify_store(&directory, 60).unwrap(), 1);
+}
+
+#[test]
+fn has_one_whole_height_after_a_kill_during_its_creation_a_batch_or_a_compaction() {
+    let (_parent, directory) = create_directory();
+    let mut synced_height = None;
+    for round in 0..40 {
+        let mut child =
+            create_child_command(&directory, "").stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        // The first rounds kill the creation, and the others follow some batches.
+        let line_count = if round < 10 { 1 } else { 3 + round % 4 };
+        let is_progress = |line: &String| line == "started" || parse_height(line).is_some();
+        let mut output = Vec::from_iter(lines.by_ref().filter(is_progress).take(line_count));
+        assert_eq!(output.len(), line_count, "the child process stopped: {output:?}");
+        thread::sleep(Duration::from_micros(round as u64 % 10 * 900));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        output.extend(lines);
+        synced_height = output.iter().filter_map(|line| parse_height(line)).max().or(synced_height);
+        match verify_store(&directory, CHILD_KEY_COUNT) {
+            Ok(height) => {
+                let min_height = synced_height.replace(height).unwrap_or(0);
+                assert!(
+                    (min_height..=min_height + 1).contains(&height),
+                    "{height} after {min_height}"
+                );
+            }
+            Err(error) => {
+                assert!(error.kind() == ErrorKind::NotFound && synced_height.is_none(), "{error}")
+            }
+        }
+    }
+    assert!(synced_height >= Some(60), "{synced_height:?}");
+}
+
+#[test]
+fn reports_a_full_disk_and_continues_from_its_last_batch() {
+    // A limit on the size of files fails a write partway, as a full disk does, without root. A
+    // batch has 170 KB, so the first limit fails it, and the second one a later compaction.
+    for (limit_blocks, min_height) in [(200, 1), (600, 2)] {
+        let (_parent, directory) = create_directory();
+        write_batches(&directory, 1, CHILD_KEY_COUNT);
+        let setup = format!("trap '' XFSZ; ulimit -f {limit_blocks};");
+        let output = create_child_command(&directory, &setup).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            message.contains("File too large") && message.contains(directory.to_str().unwrap()),
+            "{message}"
+        );
+        let height =
+            String::from_utf8_lossy(&output.stdout).lines().filter_map(parse_height).max().unwrap();
+        assert!(height >= min_height, "{height}");
+        assert_eq!(verify_store(&directory, CHILD_KEY_COUNT).unwrap(), height);
+        let store = DiskStore::open(&directory, CACHE_BYTES).unwrap();
+        drop((write_batch(&store, height + 1, CHILD_KEY_COUNT).unwrap(), store));
+        assert_eq!(verify_store(&directory, CHILD_KEY_COUNT).unwrap(), height + 1);
+    }
+}
+
+#[test]
+fn a_corrupt_or_missing_file_gives_an_error_and_never_another_entry_or_height() {
+    const KEY_COUNT: u64 = 90;
+    let (_parent, directory) = create_directory();
+    write_batches(&directory, 5, KEY_COUNT);
+    assert_eq!(verify_store(&directory, KEY_COUNT).unwrap(), 5);
+    let files = Vec::from_iter(
+        list_files(&directory).into_iter().map(|path| (fs::read(&path).unwrap(), path)),
+    );
+    let mut error_count = 0;
+    for (contents, damaged_path) in &files {
+        let flip_bit = |offset: usize| {
+            let mut contents = contents.clone();
+            contents[offset] ^= 1 << (offset % 8);
+            (format!("a flip at {offset}"), Some(contents))
+        };
+        let flips = (0..contents.len()).step_by(contents.len() / FLIPS_PER_FILE + 1).map(flip_bit);
+        let truncation = ("a truncation".to_owned(), Some(contents[..contents.len() / 2].to_vec()));
+        for (damage, damaged_contents) in flips.chain([truncation, ("a removal".to_owned(), None)])
+        {
+            fs::remove_dir_all(&directory).unwrap();
+            for (contents, path) in &files {
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                let contents =
+                    if path == damaged_path { damaged_contents.as_ref() } else { Some(contents) };
+                contents.into_iter().for_each(|contents| fs::write(path, contents).unwrap());
+            }
+            let context = format!("after {damage} of {}", damaged_path.display());
+            match verify_store(&directory, KEY_COUNT) {
+                Ok(height) => assert_eq!(height, 5, "{context}"),
+                Err(error) => {
+                    assert_eq!(error.kind(), ErrorKind::InvalidData, "{context}: {error}");
+                    error_count += 1;
+                }
+            }
+        }
+    }
+    assert!(error_count > 100, "{error_count}");
+}
+
+#[test]
+fn a_state_on_disk_has_the_hashes_and_the_snapshots_of_one_in_memory() {
+    let (_parent, directory) = create_directory();
+    let mut memory = Ledger::new();
+    memory.register_lease("first");
+    let format_key = |index: u64| format!("key/{:03}", index * 37 % 200);
+    memory.submit_all((0..100).map(|index| (OWNER, create_put(&format_key(index), "0"))).collect());
+    let (height, mut memory) = (memory.get_height(), Ledger::from_state(memory.state));
+    let store = DiskStore::create(
+        &directory,
+        CACHE_BYTES,
+        height,
+        &mut memory.state.iterate_record_pages(),
+    );
+    let mut disk = Ledger::from_state(memory.state.with_record_store(Arc::new(store.unwrap())));
+    let mut merged_state = disk.state.clone();
+    for round in 0..4 {
+        let keys = Vec::from_iter((round * 30..round * 30 + 40).map(format_key));
+        for ledger in [&mut memory, &mut disk] {
+            let assignment =
+                ledger.submit_delegate(create_delegate(&format!("match-{round}"), &keys)).unwrap();
+            ledger.commit_value(assignment, "won", create_finish("winner"));
+            ledger
+                .submit(OWNER, create_write(&[&keys[1]], &[Operation::Delete { record: 0 }]))
+                .unwrap();
+        }
+        merged_state.merge_changes().unwrap();
+        assert_eq!(disk.state.get_hash(), memory.state.get_hash());
+        assert_eq!(disk.read_records(&keys), memory.read_records(&keys));
+        // Loading recomputes the hash from the entries.
+        let mut snapshot = Vec::new();
+        disk.state.write_snapshot(&mut snapshot).unwrap();
+        assert_eq!(
+            State::read_snapshot(&snapshot[..]).unwrap().get_hash(),
+            memory.state.get_hash()
+        );
+        merged_state = disk.state.clone();
+    }
+    merged_state.merge_changes().unwrap();
+    drop((disk, merged_state));
+    let store = DiskStore::open(&directory, CACHE_BYTES).unwrap();
+    assert_eq!(store.get_height(), memory.get_height());
+    let mut snapshot = Vec::new();
+    memory.state.with_record_store(Arc::new(store)).write_snapshot(&mut snapshot).unwrap();
+    assert_eq!(State::read_snapshot(&snapshot[..]).unwrap().get_hash(), memory.state.get_hash());
+}
