@@ -6,7 +6,7 @@
 import { execFile, spawn } from "node:child_process";
 import { openSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { dirname, join } from "node:path";
-import { Transaction, formatJson, isControl, sleep } from "../support/case.mjs";
+import { BINARY, Transaction, formatJson, isControl, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 
 const [durationS = 100, seed = 1] = process.argv
@@ -326,7 +326,7 @@ async function takeBackups() {
     const path = join(directory, "test.backup");
     const options = ["backup", path, "--profile", join(directory, "admin.toml")];
     const result = await new Promise((done) =>
-      execFile(options, (error, _, stderr) => done(error ? stderr : "ok")),
+      execFile(BINARY, options, (error, _, stderr) => done(error ? stderr : "ok")),
     );
     count(`backup ${result.slice(0, 200)}`);
     rmSync(path, { force: true });
@@ -354,7 +354,7 @@ async function administer() {
   const run = async (...commandArguments) => {
     const options = [...commandArguments.map(String), "--profile", join(directory, "admin.toml")];
     const result = await new Promise((done) =>
-      execFile(options, (error, _, stderr) => done(error ? stderr : "ok")),
+      execFile(BINARY, options, (error, _, stderr) => done(error ? stderr : "ok")),
     );
     count(`admin ${commandArguments[0]} ${result.split(":")[0]}`);
   };
