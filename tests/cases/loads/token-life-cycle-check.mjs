@@ -13,11 +13,13 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
     checkCount++;
     if (actual !== expected) violations.push(`${description}: expected ${expected}, got ${actual}`);
   };
-  const getCode = (promise) =>
+  // A handle whose token has ended closes at a revert, because the ledger withholds the private records of the state.
+  const getCode = (promise, mayBeClosed = false) =>
     Promise.race([
       promise.then(
         () => "ok",
-        (error) => error.code,
+        (error) =>
+          mayBeClosed && error.name === "CheckpointExpiredError" ? "unauthorized" : error.code,
       ),
       sleep(15_000, "timeout"),
     ]);
@@ -88,7 +90,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
         if (mode === "standby")
           await waitUntil("a standby is attached", 20_000, () => match.standby);
         await handles.valid.apply(new Transaction().transfer(own, pool, 1));
-        return { name, match, tokens, handles, own, hidden, pool };
+        return { name, mode, match, tokens, handles, own, hidden, pool };
       }),
     );
 
@@ -110,7 +112,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
     await sleep(8000);
 
     await Promise.all(
-      matches.map(async ({ name, tokens, handles, own, hidden, pool }) => {
+      matches.map(async ({ name, mode, tokens, handles, own, hidden, pool }) => {
         for (const [kind, token] of Object.entries(tokens)) {
           const [expected, handle] = [kind === "valid" ? "ok" : "unauthorized", handles[kind]];
           const { records } = await cluster.getJson(
@@ -123,10 +125,11 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
             String(records.map((record) => !!record.private)),
             `${kind !== "valid"},true`,
           );
+          const mayBeClosed = kind !== "valid" && signal === "SIGKILL" && mode !== "standby";
           handle.acknowledgeRollback();
           expectEqual(
             `${name} ${kind} transfer`,
-            await getCode(handle.apply(new Transaction().transfer(own, pool, 1))),
+            await getCode(handle.apply(new Transaction().transfer(own, pool, 1)), mayBeClosed),
             expected,
           );
           const forbidden = [
@@ -145,7 +148,11 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
               await getCode(handle.apply(build(new Transaction()))),
               "unauthorized",
             );
-          expectEqual(`${name} ${kind} finish`, await getCode(handle.finish()), "unauthorized");
+          expectEqual(
+            `${name} ${kind} finish`,
+            await getCode(handle.finish(), mayBeClosed),
+            "unauthorized",
+          );
           expectEqual(`${name} ${kind} join`, await getCode(players.join(token)), expected);
         }
       }),
