@@ -34,7 +34,7 @@ await runCase(async () => {
   const repeatedNames = isControl ? NAMES : NAMES.slice(0, 1);
   const games = await Promise.all(repeatedNames.map((name) => client.attach(name)));
   await sleep(35_000);
-  await Promise.all(games.map((game) => game.commit(new Transaction())));
+  await Promise.all(games.map((game) => game.apply(new Transaction())));
   const [records, balance] = [await client.read(NAMES), await readBalance()];
   const lockedNames = NAMES.filter((name) => records.getDelegation(name));
   for (const child of children) child.stdin.end();
