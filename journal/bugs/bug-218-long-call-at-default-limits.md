@@ -7,6 +7,7 @@
 - **Cost.** Such a match has a check in each loop and function, which was not measured, and a call near 2 s may trap on one host and not on another. An owner that uses one module on both sides of the threshold has it compiled twice.
 - **Second fix.** A call runs on the thread that sends heartbeats, so one of over 250 ms still caused a failover. Every 100 ms of a time-limited call, the epoch handler now writes an empty payload to each stream, in both roles.
   That resets the peer's silence, and a primary discounts the lag of a busy standby by up to 2 s. The event loop lends the streams' codecs to the handler, and only while it has such a match.
+  The thread that advances the epochs had inherited the compiler's niceness of 10, and the case failed 1 run of 4 at a load of 180 on 32 cores. It now starts with the process.
 - **Rejected.** A longer silence timeout lengthens every real failover. Running such calls only between turns would limit them to one connection per 0.5 ms on a full core.
 - **Checked under starvation.** The case `programs/long-ticks-starve-other-owners-calls` once rolled back its quiet match before this fix. That repeated with the executor on one core beside 4 busy loops: its loop stopped for about 7 s, and the lease expired. With the fix, 9 runs beside 4 to 20 busy loops, with up to three owners of such ticks, lost no lease.
   The margin is small: in 6 of them the executor fenced itself for an instant. The pause after a long call is a quarter of its CPU time, which was about 0.1 s after a call of 2 s.

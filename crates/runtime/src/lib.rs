@@ -22,7 +22,7 @@ pub use self::compilation::{
     CodeOptions, CompileError, CompiledModule, MemoryProtection, generate_code,
 };
 pub use self::instance::Program;
-pub use self::time_limit::{MAX_UNTIMED_FUEL, set_epoch_handler};
+pub use self::time_limit::{MAX_UNTIMED_FUEL, set_epoch_handler, start_epoch_thread};
 
 /// Returns the seed of a call in a match with a public seed. It applies the finalizer of
 /// MurmurHash3, so that the streams of consecutive calls are unrelated.

@@ -1,8 +1,9 @@
 //! Bounds the time of a call whose fuel does not: a load that misses every cache costs one unit.
 
 use std::cell::Cell;
+use std::io;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use leasehold_protocol::limits::DEFAULT_FUEL;
@@ -43,21 +44,33 @@ pub(crate) fn handle_epoch(start_epoch: u32) -> UpdateDeadline {
     UpdateDeadline::Continue(1)
 }
 
-/// Has one thread advance the epoch of `engine` from now on.
-pub(crate) fn start_epochs(engine: &Engine) -> Result<(), CompileError> {
-    let lock_engines = || ENGINES.lock().unwrap_or_else(PoisonError::into_inner);
-    let mut engines = lock_engines();
-    if engines.is_empty() {
-        let thread =
-            std::thread::Builder::new().name("program-epochs".to_owned()).spawn(move || {
-                loop {
-                    std::thread::sleep(MAX_CALL_TIME / MAX_CALL_EPOCHS);
-                    EPOCH.fetch_add(1, Ordering::Relaxed);
-                    lock_engines().iter().for_each(Engine::increment_epoch);
-                }
-            });
-        thread.map_err(|error| CompileError::Host(format!("cannot start a thread: {error}")))?;
+fn lock_engines() -> MutexGuard<'static, Vec<Engine>> {
+    ENGINES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Starts the thread that advances the epochs, unless it runs. It inherits the caller's priority,
+/// and must not be delayed on a busy host.
+pub fn start_epoch_thread() -> io::Result<()> {
+    static IS_STARTED: Mutex<bool> = Mutex::new(false);
+    let mut is_started = IS_STARTED.lock().unwrap_or_else(PoisonError::into_inner);
+    if !*is_started {
+        std::thread::Builder::new().name("program-epochs".to_owned()).spawn(|| {
+            loop {
+                std::thread::sleep(MAX_CALL_TIME / MAX_CALL_EPOCHS);
+                EPOCH.fetch_add(1, Ordering::Relaxed);
+                lock_engines().iter().for_each(Engine::increment_epoch);
+            }
+        })?;
+        *is_started = true;
     }
+    Ok(())
+}
+
+/// Has the epoch of `engine` advance from now on.
+pub(crate) fn start_epochs(engine: &Engine) -> Result<(), CompileError> {
+    start_epoch_thread()
+        .map_err(|error| CompileError::Host(format!("cannot start a thread: {error}")))?;
+    let mut engines = lock_engines();
     if !engines.iter().any(|other| Engine::same(other, engine)) {
         engines.push(engine.clone());
     }

@@ -27,6 +27,8 @@ pub(super) struct Compiler {
 impl Compiler {
     /// Call this before pinning the event loop, or the compilations would share its core.
     pub fn start_thread() -> io::Result<Self> {
+        // The first program would start it with the compiler's low priority.
+        leasehold_runtime::start_epoch_thread()?;
         let ((jobs, job_receiver), (result_sender, results)) = (unbounded_channel(), channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("executor-compiler".to_owned()).spawn(move || {
