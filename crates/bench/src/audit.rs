@@ -429,9 +429,9 @@ fn count_named_items(body: &Body) -> (u64, u64) {
                 commit.checkpoints.iter().map(|c| count_credits(c.get_credits())).sum();
             (credit_count, count_distinct(commit.checkpoints.iter().map(|c| c.delegation)))
         }
-        Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(Expiry::Revoked { .. }) => {
-            (0, 1)
-        }
+        Body::RevokeLease(_)
+        | Body::CloseSlots { .. }
+        | Body::Expire(Expiry::Revoked { .. } | Expiry::AutomaticRevokes { .. }) => (0, 1),
         _ => (0, 0),
     }
 }

@@ -7,6 +7,7 @@ mod client_node;
 mod cluster;
 mod context;
 mod executor_node;
+mod expiry_scenarios;
 mod faults;
 mod flows;
 mod genesis;
@@ -25,6 +26,7 @@ mod workload;
 mod world;
 
 pub use context::Counters;
+pub use expiry_scenarios::{ExecutorFailure, ExpiryScenario, run_expiry_scenario};
 pub use link_scenarios::{LinkFault, LinkScenario, run_link_scenario};
 pub use run::{RunOptions, RunSummary, run_simulation};
 pub use suite::{Failure, SuiteReport, run_seeds};

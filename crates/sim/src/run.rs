@@ -56,6 +56,7 @@ pub(crate) struct Run {
     was_available: bool,
     sampled_height: Height,
     stall: Duration,
+    block_age: Duration,
 }
 
 /// Panics if a promise is broken.
@@ -84,6 +85,7 @@ impl Run {
             was_available: false,
             sampled_height: Height(0),
             stall: Duration::ZERO,
+            block_age: Duration::ZERO,
         }
     }
 
@@ -183,8 +185,12 @@ impl Run {
         let was_available = std::mem::replace(&mut self.was_available, is_available);
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
+        let available_time = if was_available && is_available { elapsed } else { Duration::ZERO };
+        self.block_age =
+            if has_advanced { Duration::ZERO } else { self.block_age + available_time };
         self.check_locked_time(LedgerSample {
-            available_time: if was_available && is_available { elapsed } else { Duration::ZERO },
+            available_time,
+            block_age: self.block_age,
             has_advanced,
             election_count: context.checker.get_election_count(),
             is_electing: self.world.find_current_leader().is_none(),

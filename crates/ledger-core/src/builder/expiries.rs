@@ -68,6 +68,10 @@ impl ExpiryPolicy {
             });
         }
         expiries.extend(self.list_timed_expiries(state, grace_blocks));
+        // The self-fence moves only in feed order, so an executor that has not seen a revoke at the
+        // elapsed height has passed its fence.
+        let elapsed_height = self.liveness.lock_monitor().get_elapsed_height();
+        expiries.extend(state.list_automatic_expiries(elapsed_height));
         expiries
     }
 

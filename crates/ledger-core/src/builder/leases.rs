@@ -150,7 +150,11 @@ impl Builder {
 
 fn find_expiring_lease(body: &Body) -> Option<LeaseId> {
     match body {
-        Body::Expire(Expiry::Lease(lease) | Expiry::Revoked { lease, .. }) => Some(*lease),
+        Body::Expire(
+            Expiry::Lease(lease)
+            | Expiry::Revoked { lease, .. }
+            | Expiry::AutomaticRevokes { lease, .. },
+        ) => Some(*lease),
         _ => None,
     }
 }

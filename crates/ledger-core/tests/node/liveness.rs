@@ -6,7 +6,9 @@ use std::time::Duration;
 use leasehold_consensus::Event;
 use leasehold_ledger_core::View;
 use leasehold_protocol::wire::{LedgerRequest, ProbeKey};
-use leasehold_protocol::{Demand, LeaseId, NodeIndex};
+use leasehold_protocol::{
+    Body, DelegationNumber, Demand, LeaseId, NodeIndex, PrincipalId, UnreachableRevoke,
+};
 
 use crate::fixture::*;
 
@@ -265,4 +267,45 @@ fn a_false_suspicion_expires_no_lease_before_its_self_fence() {
             "{seal_delay:?}, election: {has_election}, {commit_ms} ms"
         );
     }
+}
+
+/// Returns the blocks and the time from the revoke's publication to the seal of its revert, which
+/// the lease outlives.
+fn measure_revoke(revokers: &[usize], delay_commit: fn(&mut Node)) -> (usize, Duration) {
+    let (mut node, lease) = start_cluster();
+    let (number, owner) = (DelegationNumber(1), PrincipalId(ALICE as u32));
+    node.submit_body(ALICE, create_delegate("match"));
+    node.run_block();
+    for &principal in revokers {
+        let revoke =
+            UnreachableRevoke { lease, owner, height: node.get_view().get_height(), numbers: None };
+        let body = if principal == EXECUTOR {
+            Body::RevokeUnreachable(revoke)
+        } else {
+            Body::Revoke(vec![number])
+        };
+        node.submit_body(principal, body);
+        node.run_block();
+    }
+    assert!(node.get_view().state.is_revoked(number));
+    let (start_time, mut seal_time, mut block_count) = (node.now, node.now, 0);
+    while node.get_view().state.is_active(number) {
+        node.send_renewal(lease);
+        block_count += 1;
+        assert!(run_delayed_block(&mut node, lease, |node| {
+            seal_time = node.now;
+            delay_commit(node);
+        }));
+    }
+    (block_count, seal_time - start_time)
+}
+
+#[test]
+fn ends_only_an_automatic_revoke_by_time_and_counts_no_outage() {
+    let (_, delay) = measure_revoke(&[EXECUTOR], |node| run_for(node, 2000));
+    assert!((TTL..TTL + Duration::from_millis(2300)).contains(&delay), "{delay:?}");
+    assert_eq!(measure_revoke(&[ALICE], |node| run_for(node, 2000)).0, 15);
+    assert_eq!(measure_revoke(&[EXECUTOR, ALICE], |node| run_for(node, 2000)).0, 14);
+    assert_eq!(measure_revoke(&[EXECUTOR], |_| {}).0, 15);
+    assert_eq!(measure_revoke(&[EXECUTOR], |node| node.now += Duration::from_secs(60)).0, 15);
 }

@@ -36,6 +36,32 @@ impl State {
         due.into_iter().map(|(_, expiry)| self.create_expiry(height, expiry)).collect()
     }
 
+    /// Returns the expiries of the automatic revokes up to `height`, which the leader has timed. It
+    /// returns none if blocks are fast enough for `list_expiries_at` to have all of them.
+    pub fn list_automatic_expiries(&self, height: Height) -> Vec<SignedTransaction> {
+        if height + self.get_parameters().lease_ttl_blocks <= self.get_height() {
+            return Vec::new();
+        }
+        let revocations = self.maps.indexes.iterate_first_revocations();
+        let due = revocations.filter(|&(lease, owner, _)| {
+            self.iterate_automatic_revokes(lease, owner, height).next().is_some()
+        });
+        let expiries =
+            due.map(|(lease, owner, _)| Expiry::AutomaticRevokes { lease, owner, height });
+        expiries.map(|expiry| self.create_expiry(self.get_height(), expiry)).collect()
+    }
+
+    fn iterate_automatic_revokes(
+        &self,
+        lease: LeaseId,
+        owner: PrincipalId,
+        max_height: Height,
+    ) -> impl Iterator<Item = DelegationNumber> {
+        (self.maps.indexes.iterate_revoked(lease, owner))
+            .map_while(move |(height, number)| (height <= max_height).then_some(number))
+            .filter(|&number| self.maps.indexes.is_automatic(number))
+    }
+
     fn iterate_overdue_revokes(
         &self,
         height: Height,
@@ -165,6 +191,10 @@ impl PendingBlock {
                 self.end_lease(lease);
             }
             Expiry::Revoked { lease, owner } => self.revert_revoked(lease, owner)?,
+            Expiry::AutomaticRevokes { lease, owner, height } => {
+                let numbers = self.state.iterate_automatic_revokes(lease, owner, height).collect();
+                self.revert_overdue(lease, owner, numbers)?;
+            }
             Expiry::Reassign(ref numbers) => return self.apply_reassignment(numbers),
         }
         Ok(Effect::Done)
@@ -219,7 +249,15 @@ impl PendingBlock {
         let overdue = self.state.iterate_overdue_revokes(self.get_height(), lease, owner);
         let (withdrawn, others): (Vec<_>, Vec<_>) =
             overdue.partition(|&number| self.state.maps.indexes.is_withdrawn(number));
-        let numbers = if others.is_empty() { withdrawn } else { others };
+        self.revert_overdue(lease, owner, if others.is_empty() { withdrawn } else { others })
+    }
+
+    fn revert_overdue(
+        &mut self,
+        lease: LeaseId,
+        owner: PrincipalId,
+        numbers: Vec<DelegationNumber>,
+    ) -> Result<(), Error> {
         if numbers.is_empty() {
             return Err(Error::Invalid(format!(
                 "principal {owner} has no overdue revoked delegation on lease {lease}"

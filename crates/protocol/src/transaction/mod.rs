@@ -242,6 +242,9 @@ pub enum Expiry {
     Revoked { lease: LeaseId, owner: PrincipalId },
     /// Starts the successors of these reserved delegations, as far as executors take them.
     Reassign(Vec<DelegationNumber>),
+    /// Reverts those of one owner's delegations on one lease that have an automatic revoke up to
+    /// `height`, which has been published for a TTL.
+    AutomaticRevokes { lease: LeaseId, owner: PrincipalId, height: Height },
 }
 
 impl Body {
@@ -327,7 +330,7 @@ impl Body {
             | Self::ReportUnreachable(UnreachableReport::Lease(_))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: None, .. })
             | Self::CloseSlots { .. }
-            | Self::Expire(Expiry::Revoked { .. }) => 1,
+            | Self::Expire(Expiry::Revoked { .. } | Expiry::AutomaticRevokes { .. }) => 1,
             Self::Register(_)
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-const MAX_LOCKED_TIME: Duration = Duration::from_secs(15);
+pub const MAX_LOCKED_TIME: Duration = Duration::from_secs(15);
+/// P4 assumes that some leader commits a block at least this often.
+pub const MAX_BLOCK_TIME: Duration = Duration::from_millis(4500);
 const MAX_ELECTION_TIME: Duration = Duration::from_secs(3);
 
 /// What the ledger did during one step of a run.
@@ -10,6 +12,8 @@ const MAX_ELECTION_TIME: Duration = Duration::from_secs(3);
 pub struct LedgerSample {
     /// Zero without three connected, recovered voters.
     pub available_time: Duration,
+    /// The available time since the last block.
+    pub block_age: Duration,
     pub has_advanced: bool,
     /// The elections of the run that have a winner.
     pub election_count: usize,
@@ -64,6 +68,7 @@ mod tests {
         let create_sample =
             |(available_ms, election_count, is_electing): (_, _, bool)| LedgerSample {
                 available_time: Duration::from_millis(available_ms),
+                block_age: Duration::ZERO,
                 has_advanced: !is_electing,
                 election_count,
                 is_electing,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leasehold_executor::engine::EngineStatus;
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{RevokeAuthor, State};
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::{
     Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason, Expiry,
@@ -12,7 +12,7 @@ use leasehold_protocol::{
 };
 
 use super::Checker;
-use super::deadline::{Deadline, LedgerSample};
+use super::deadline::{Deadline, LedgerSample, MAX_BLOCK_TIME, MAX_LOCKED_TIME};
 use crate::cluster::{ProcessIndex, get_executor_name};
 use crate::context::Counters;
 
@@ -30,6 +30,9 @@ pub(super) fn count_timed_expiries(
     counters: &mut Counters,
 ) {
     for (body, _) in transactions {
+        if let Body::Expire(Expiry::AutomaticRevokes { .. }) = body {
+            *counters.entry("delegation.revoke_expired_by_time").or_default() += 1;
+        }
         if let Body::Expire(Expiry::Lease(lease)) = body
             && parent
                 .find_lease(*lease)
@@ -44,6 +47,8 @@ struct Silence {
     deadline: Deadline,
     /// The least time that was left until the limit.
     min_margin: Duration,
+    /// Counts every election, because an expiry, unlike a reservation, does not count blocks.
+    live_time: Duration,
 }
 
 #[derive(Default)]
@@ -57,6 +62,8 @@ pub struct LeaseHistory {
     /// The last height at which each executor had a fault, by name.
     fault_heights: BTreeMap<String, Height>,
     silences: BTreeMap<LeaseId, Silence>,
+    /// For each lease, the greatest height of a revoke that has reverted a delegation.
+    enforced_revoke_heights: BTreeMap<LeaseId, Height>,
 }
 
 impl Checker {
@@ -88,7 +95,7 @@ impl Checker {
     }
 
     /// Returns the name of the counter for this kind of end.
-    fn check_end(&self, delegation: &DelegationInfo) -> &'static str {
+    fn check_end(&mut self, delegation: &DelegationInfo) -> &'static str {
         let end = delegation.end.as_ref().expect("an inactive delegation has an end");
         let (number, lease) = (delegation.assignment.number, delegation.assignment.lease);
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
@@ -98,12 +105,16 @@ impl Checker {
                 end.height <= revoke_height + max_delay_blocks,
                 "P4: delegation {number} outlives its revoke at height {revoke_height}"
             );
-            assert!(
-                end.reason != EndReason::Revoked
-                    || !end.is_reverted
-                    || end.height >= revoke_height + ttl_blocks,
-                "P2: delegation {number} reverts before its executor's self-fence"
-            );
+            if end.reason == EndReason::Revoked && end.is_reverted {
+                let revoke = self.get_state_at(end.height - 1).find_revoke(number);
+                assert!(
+                    revoke.is_some_and(|revoke| revoke.author == RevokeAuthor::Executor)
+                        || end.height >= revoke_height + ttl_blocks,
+                    "P5: delegation {number} reverts before the deadline of its owner's revoke"
+                );
+                let height = self.leases.enforced_revoke_heights.entry(lease).or_default();
+                *height = revoke_height.max(*height);
+            }
         } else if end.is_reverted {
             let is_held = self.leases.held_leases.contains(&lease);
             let delay_blocks = max_delay_blocks + REGISTER_VALIDITY_BLOCKS * u64::from(!is_held);
@@ -142,13 +153,18 @@ impl Checker {
         assert!(!has_ended, "P2: an executor applies a transaction after {lease:?} ended");
     }
 
-    /// Called for each executor when a block is first published.
+    /// Called for each executor when a block is first published, and after each of its inputs.
     pub fn check_self_fence(&self, status: &EngineStatus) {
         let EngineStatus { lease, lease_margin, .. } = *status;
         let has_ended = lease.is_some_and(|lease| self.get_state().has_lease_ended(lease));
         assert!(
             !has_ended || lease_margin.is_zero(),
             "P2: {lease:?} ends {lease_margin:?} before its executor's self-fence"
+        );
+        let revoke_height = lease.and_then(|lease| self.leases.enforced_revoke_heights.get(&lease));
+        assert!(
+            revoke_height.is_none_or(|&height| height <= status.height) || lease_margin.is_zero(),
+            "P2: a revoke reverts {lease_margin:?} before the self-fence of {lease:?}, whose executor has not seen it"
         );
     }
 
@@ -180,8 +196,21 @@ impl Checker {
             }
         }
         for lease in silent {
-            let new = Silence { deadline: Deadline::new(sample), min_margin: Duration::MAX };
-            let Silence { deadline, min_margin } = self.leases.silences.entry(lease).or_insert(new);
+            let new = Silence {
+                deadline: Deadline::new(sample),
+                min_margin: Duration::MAX,
+                live_time: Duration::ZERO,
+            };
+            let is_live = !self.get_state().has_lease_ended(lease);
+            let Silence { deadline, min_margin, live_time } =
+                self.leases.silences.entry(lease).or_insert(new);
+            if is_live && sample.block_age <= MAX_BLOCK_TIME {
+                *live_time += sample.available_time;
+            }
+            assert!(
+                *live_time <= MAX_LOCKED_TIME,
+                "P4: lease {lease} is live {live_time:?} after its executor stopped"
+            );
             let Some(margin) = deadline.advance_time(sample) else {
                 let elapsed = deadline.elapsed;
                 panic!("P4: lease {lease} locks records {elapsed:?} after its executor stopped");

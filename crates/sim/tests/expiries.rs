@@ -1,0 +1,26 @@
+use std::time::Duration;
+
+use leasehold_sim::{ExecutorFailure, ExpiryScenario, run_expiry_scenario};
+
+/// Bug 61. The checker holds each run to P2, P4 and P5.
+fn check_scenarios(blocks_udp: bool) {
+    for failure in [ExecutorFailure::Kill, ExecutorFailure::CutFromLedger] {
+        for (seed, sync_ms) in (0..).zip([1_000, 2_000, 3_000, 4_000]) {
+            let scenario =
+                ExpiryScenario { max_sync: Duration::from_millis(sync_ms), blocks_udp, failure };
+            let counters = run_expiry_scenario(seed, scenario);
+            assert_eq!(counters.get("lease.expired_by_time"), Some(&1), "{scenario:?}");
+            assert_eq!(counters.contains_key("ledger.echo_accepted"), !blocks_udp);
+        }
+    }
+}
+
+#[test]
+fn expires_only_the_failed_executors_lease_while_blocks_are_slow() {
+    check_scenarios(false);
+}
+
+#[test]
+fn expires_only_the_failed_executors_lease_while_blocks_are_slow_and_udp_is_blocked() {
+    check_scenarios(true);
+}
