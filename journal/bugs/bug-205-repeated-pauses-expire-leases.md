@@ -8,3 +8,7 @@
 - **Cost.** Ten wake-ups per second. A leader that pauses again and again expires a dead executor's lease by its height alone.
 - **Limit.** The blocks between the pauses count toward the expiry height, so an executor must reach some voter within 12 of them.
 - **Tests.** `ledger-core/tests/node/pauses.rs`; the case `leases/repeated-ledger-freezes-expire-leases`.
+
+## The final fix
+
+The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained. Its tests are `probes_at_once_after_a_pause`, `replaces_only_an_unanswered_connection_to_a_voter_that_was_paused` and `counts_no_pause_or_partition_toward_an_expiry`.

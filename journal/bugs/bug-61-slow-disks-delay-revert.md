@@ -1,4 +1,4 @@
-# Bug 61: slow disks keep a dead executor's records locked for over 15 s (partly fixed)
+# Bug 61: slow disks keep a dead executor's records locked for over 15 s
 
 - **Found by** a review of the documents, which listed it as an assumption.
 - **Symptom.** With syncs of 1.1 s on every voter, a killed executor's records stayed locked for 16.5 s.
@@ -46,3 +46,7 @@ The simulator checks P2 and P5 under slow disks, and counts these expiries as `l
 The case `leases/blocks-above-4-s-delay-revert` is an expected failure.
 So is `leases/uneven-blocks-delay-revert`, from the review of the second rule: a gap counts beyond 1.5 s only if the one before was as long, so blocks of 3.2 s and 0.2 s in turn give 16.5 s.
 That review also found that the rule counted repeated outages as slow blocks (`leases/few-ledger-outages-expire-leases`). The fix of bug 205 applies to both rules.
+
+## The final fix
+
+The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained. Its tests are `expires_a_silent_lease_within_15_s_with_blocks_of_up_to_4500_ms` and its neighbours in `ledger-core/tests/node/liveness.rs`, and `sim/tests/expiries.rs`. Blocks above 4.5 s are now an assumption.

@@ -10,3 +10,7 @@
   Counting the elections toward the TTL could save at most the difference to that leader's grace of 2.4 s, and would leave a healthy executor less than its permitted pause of 3 s after an outage. It was not built.
 - **No bound holds for any number of deaths.** A silent leader is replaced only after a timeout, in which nothing commits, and each successor can die before its first block.
 - **Tests.** `restarted_voter_does_not_disturb_the_election_of_the_others`. The case `leases/repeated-elections-delay-revert` shows what remains.
+
+## The final fix
+
+The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained. Its tests are `counts_the_time_of_elections_toward_an_expiry`. The simulator counts every election toward a lease's 15 s.

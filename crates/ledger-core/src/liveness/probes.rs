@@ -12,6 +12,7 @@ use crate::View;
 
 /// Per accepted echo. It bounds what an address receives that is forged on an intercepted echo.
 const MAX_UNANSWERED_PROBES: u8 = 3;
+const PHASE_COUNT: u32 = 10;
 
 struct Target {
     key: ProbeKey,
@@ -59,14 +60,16 @@ impl Prober {
     ) -> Vec<(SocketAddr, Vec<u8>)> {
         self.targets.retain(|&lease, _| !view.state.has_lease_ended(lease));
         let follows_pause = std::mem::replace(&mut self.pause_count, pause_count) != pause_count;
-        let due_targets = self.targets.values_mut().filter(|target| {
+        let due_targets = self.targets.iter_mut().filter(|(_, target)| {
             target.unanswered_count < MAX_UNANSWERED_PROBES
                 && (follows_pause || now >= target.probe_at)
         });
-        let create_probe = |target: &mut Target| {
+        let create_probe = |(lease, target): (&LeaseId, &mut Target)| {
             let address = target.address?;
             target.unanswered_count += 1;
-            target.probe_at = now + PROBE_INTERVAL;
+            // A burst of echoes overflows the socket's buffer, so it must not repeat.
+            let phase = if follows_pause { (lease.0 % u64::from(PHASE_COUNT)) as u32 } else { 0 };
+            target.probe_at = now + PROBE_INTERVAL - PROBE_INTERVAL * phase / PHASE_COUNT;
             let probe = Probe {
                 voter: view.node,
                 echo_number: target.echo_number,
