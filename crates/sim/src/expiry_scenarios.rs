@@ -2,11 +2,12 @@
 //!
 //! Random runs have no such blocks, because the deadlines that count blocks would then miss P4.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use rand::Rng;
+use leasehold_protocol::Time;
 
-use crate::cluster::{Cluster, EXECUTORS, VOTERS};
+use crate::cluster::{CLIENTS, Cluster, ProcessIndex, VOTERS};
 use crate::context::{Context, Counters, NORMAL_DISK_LATENCY, Phase};
 use crate::run::Run;
 
@@ -14,12 +15,18 @@ const START_DURATION: Duration = Duration::from_secs(12);
 /// The usual checks allow no revert meanwhile.
 const HEALTHY_DURATION: Duration = Duration::from_secs(20);
 const FAULT_DURATION: Duration = Duration::from_secs(16);
+/// A checkpoint with such a record needs a credit.
+const LARGE_RECORD_BYTES: usize = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ExecutorFailure {
     Kill,
     /// It keeps running and serving its clients, so only its self-fence protects P2.
     CutFromLedger,
+    /// It revokes its matches, and lacks the credit to return them.
+    CutFromClients,
+    /// It revokes its matches, and is cut from the ledger before its feed shows that.
+    MissedRevoke,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,22 +44,59 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
     run.run_for(START_DURATION);
     // The owners now keep their matches alive, and revoke none.
     run.world.context.phase = Phase::Recovery;
+    if let ExecutorFailure::CutFromClients = scenario.failure {
+        run.world.context.padding_bytes = Some(LARGE_RECORD_BYTES);
+    }
     let max_us = scenario.max_sync.as_micros() as u64;
     run.world.context.disk_latencies.fill(max_us / 2..max_us);
     let delay = run.world.context.draw_duration(0..max_us);
     run.run_for(HEALTHY_DURATION + delay);
 
-    let executor = run.world.context.rng.random_range(EXECUTORS.start..EXECUTORS.start + 3);
-    let links: Vec<_> = VOTERS.flat_map(|voter| [(executor, voter), (voter, executor)]).collect();
-    links.iter().for_each(|&(from, to)| run.world.context.network.block_link(from, to));
-    if let ExecutorFailure::Kill = scenario.failure {
-        run.world.stop_process(executor);
+    let get_engine =
+        |index: ProcessIndex| &run.world.processes[index].get_executor().expect("it runs").engine;
+    let executors = run.world.context.cluster.executors.clone();
+    let count_unprotected = |&index: &ProcessIndex| {
+        let status = get_engine(index).get_status(Time::ZERO);
+        status.delegation_count - status.protected_count
+    };
+    let executor = executors.max_by_key(count_unprotected).expect("the cluster has executors");
+    let mut links = Vec::new();
+    let mut cut_executor = |run: &mut Run, peers: Range<ProcessIndex>| {
+        for (from, to) in peers.flat_map(|peer| [(executor, peer), (peer, executor)]) {
+            run.world.context.network.block_link(from, to);
+            links.push((from, to));
+        }
+    };
+    match scenario.failure {
+        ExecutorFailure::Kill => run.world.stop_process(executor),
+        ExecutorFailure::CutFromLedger => {}
+        ExecutorFailure::CutFromClients => {
+            run.world.context.network.credit_fault_counts[executor] = 1
+        }
+        ExecutorFailure::MissedRevoke => {
+            cut_executor(&mut run, CLIENTS);
+            // This lets the checker see the cut.
+            run.run_for(Duration::from_secs(1));
+            run.world.run_until(FAULT_DURATION, |Context { checker, .. }| {
+                let mut numbers = checker.list_active_delegations().iter();
+                numbers.any(|&number| checker.get_state().is_revoked(number))
+            });
+        }
     }
-    run.world.context.checker.record_executor_fault(executor);
+    if let ExecutorFailure::CutFromClients = scenario.failure {
+        // The last transactions before the cut must be uncommitted.
+        run.run_for(Duration::from_secs(2));
+        cut_executor(&mut run, CLIENTS);
+    } else {
+        cut_executor(&mut run, VOTERS);
+        run.world.context.checker.record_executor_fault(executor);
+    }
     run.run_for(FAULT_DURATION);
 
-    run.world.context.disk_latencies.fill(NORMAL_DISK_LATENCY);
-    links.into_iter().for_each(|(from, to)| run.world.context.unblock_link(from, to));
+    let context = &mut run.world.context;
+    context.disk_latencies.fill(NORMAL_DISK_LATENCY);
+    (context.padding_bytes, context.network.credit_fault_counts[executor]) = (None, 0);
+    links.into_iter().for_each(|(from, to)| context.unblock_link(from, to));
     run.world.start_process(executor);
     run.finish().counters
 }

@@ -44,7 +44,6 @@ const RARE_PATHS: &[&str] = &[
     "delegation.program_failed",
     "delegation.reassigned",
     "delegation.reserved",
-    "delegation.revoke_expired_by_time",
     "delegation.revoked_after_refusals",
     "delegation.revoked_and_returned",
     "delegation.revoked_and_reverted",

@@ -24,3 +24,30 @@ fn expires_only_the_failed_executors_lease_while_blocks_are_slow() {
 fn expires_only_the_failed_executors_lease_while_blocks_are_slow_and_udp_is_blocked() {
     check_scenarios(true);
 }
+
+/// Counts the runs of 8 that reach `counter`.
+fn count_runs(max_sync_ms: u64, failure: ExecutorFailure, counter: &str) -> usize {
+    let scenario =
+        ExpiryScenario { max_sync: Duration::from_millis(max_sync_ms), blocks_udp: false, failure };
+    (0..8).filter(|&seed| run_expiry_scenario(seed, scenario).contains_key(counter)).count()
+}
+
+#[test]
+fn ends_an_automatic_revoke_by_time_while_blocks_are_slow() {
+    assert!(
+        count_runs(700, ExecutorFailure::CutFromClients, "delegation.revoke_expired_by_time") > 0
+    );
+}
+
+#[test]
+fn ends_no_revoke_before_the_self_fence_of_an_executor_that_missed_it() {
+    for max_sync_ms in [10, 700] {
+        assert!(
+            count_runs(
+                max_sync_ms,
+                ExecutorFailure::MissedRevoke,
+                "delegation.revoked_as_unreachable"
+            ) > 0
+        );
+    }
+}

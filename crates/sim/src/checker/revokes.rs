@@ -146,11 +146,15 @@ impl Checker {
         let revoke_height = info.revoke_height.expect("a revoke has reverted the delegation");
         let revoked = super::find_delegation(self.get_state_at(revoke_height), number)
             .expect("the delegation existed at its revoke");
+        // An automatic revoke's deadline has fewer blocks if they are slow.
+        let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
+        let block_count = self.get_height().count_since(revoke_height).min(ttl_blocks);
+        let min_blocked_count = (HAND_BACK_BLOCKS * block_count).div_ceil(ttl_blocks);
         let is_blocked = |name: &String| {
             [&self.revokes.overload_heights, &self.revokes.backlog_heights].into_iter().any(
                 |heights| {
                     count_blocks(heights, parse_executor_name(name), revoke_height)
-                        >= HAND_BACK_BLOCKS
+                        >= min_blocked_count
                 },
             )
         };
