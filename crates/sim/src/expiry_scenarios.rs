@@ -75,9 +75,7 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
         }
         ExecutorFailure::MissedRevoke => {
             cut_executor(&mut run, CLIENTS);
-            // This lets the checker see the cut.
-            run.run_for(Duration::from_secs(1));
-            run.world.run_until(FAULT_DURATION, |Context { checker, .. }| {
+            run.run_until(FAULT_DURATION, |Context { checker, .. }| {
                 let mut numbers = checker.list_active_delegations().iter();
                 numbers.any(|&number| checker.get_state().is_revoked(number))
             });

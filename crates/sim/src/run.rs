@@ -91,15 +91,24 @@ impl Run {
 
     /// Takes steps without starting a fault.
     pub fn run_for(&mut self, duration: Duration) {
-        let end_time = self.world.context.now + duration;
-        while self.world.context.now < end_time {
-            self.take_step();
+        self.run_until(duration, |_| false);
+    }
+
+    /// As `run_for`, but returns at the first input after which `is_done` holds.
+    pub fn run_until(&mut self, timeout: Duration, is_done: impl Fn(&Context) -> bool) {
+        let end_time = self.world.context.now + timeout;
+        while self.world.context.now < end_time && !is_done(&self.world.context) {
+            self.take_step_until(&is_done);
         }
     }
 
     fn take_step(&mut self) {
+        self.take_step_until(|_| false);
+    }
+
+    fn take_step_until(&mut self, is_done: impl Fn(&Context) -> bool) {
         let duration = self.world.context.draw_duration(0..MAX_STEP.as_micros() as u64);
-        self.world.run_for(duration);
+        self.world.run_until(duration, is_done);
         let now = self.world.context.now;
         self.check_deadlines();
         self.record_path_faults();
