@@ -1,8 +1,9 @@
-// P4, P5: a firewall drops all UDP, and the voters' syncs take 4.2 s. For 30 s no healthy executor may lose its lease,
-// and each must report that no voter probes it. Then one is killed, and its records must be writable within 15 s.
+// P4, P5: a firewall drops all UDP. The voters' disks stall for 12 s, and then their syncs take 4.2 s. No healthy
+// executor may lose its lease, and each must report that no voter probes it. Then one is killed, and its records
+// must be writable within 15 s.
 // --control lets UDP pass, so that all five voters probe.
 import fs from "node:fs";
-import { isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Transaction, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { enableDiskFaults } from "../support/disk-faults.mjs";
 import { setRules } from "../support/firewall.mjs";
@@ -20,8 +21,14 @@ await runCase(async () => {
     const delegations = await Promise.all(names.map((name) => client.getDelegation(name)));
     return names.filter((_, index) => delegations[index].end);
   };
-  for (const voter of cluster.voters) fs.writeFileSync(`${voter.faultDirectory}/delay`, "");
-  await sleep(30_000);
+  const listPaths = (name) => cluster.voters.map((voter) => `${voter.faultDirectory}/${name}`);
+  listPaths("stall").forEach((path) => fs.writeFileSync(path, ""));
+  await sleep(12_000);
+  listPaths("stall").forEach((path) => fs.rmSync(path));
+  await client.write(new Transaction().put("after-stall", "1"));
+  await sleep(2000);
+  listPaths("delay").forEach((path) => fs.writeFileSync(path, ""));
+  await sleep(15_000);
   const voterCounts = await Promise.all(
     cluster.executors.map((executor) => cluster.getMetric(executor, "probing_voters")),
   );
