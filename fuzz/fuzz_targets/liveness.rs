@@ -19,7 +19,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         keys: vec![key.get_public_key()],
         permissions: vec![Permission::Administer],
     }];
-    let genesis = Genesis { chain_id, parameters: Default::default(), principals, import_hash: None };
+    let genesis =
+        Genesis { chain_id, parameters: Default::default(), principals, import_hash: None };
     let state = State::from_genesis(&genesis, None).unwrap();
     let sequencer = Sequencer::new("ledger-1", 0, Default::default(), state);
     let mut view = View::clone(sequencer.get_view());
