@@ -35,6 +35,8 @@ and a block of delegates can exceed the block time. It also wrote 7.6 GiB per ru
 roughly 45 million such records (107 B each, beside 3 GiB of delegations and versions) 8 GiB no longer suffices. The next step
 would then be to page out only undelegated records, at the cost of the rows for delegates and other keys above.
 
+The records have since moved into [layers](record-store.md), which prepare that step.
+
 ## Structure
 
 - Every cold collection (records, names, receipts, outcomes, indexes, cleanup tasks) is one type: an ordered map of bytes in

@@ -1,0 +1,103 @@
+# The record map: change sets above a store
+
+## Problem
+
+The record map was one copy-on-write tree ([the state](ledger-state.md)). Locking a key copied its leaf and branches, the hand-back copied them again, and 40 blocks retained
+both. The benchmarks gave each match adjacent keys, which share two leaves. With scattered keys a start copied 200 KB. The leader gives one principal 90 ms per block, so
+about 300 matches started per second, where the budget allows 2,000. The tree also has to fit in memory, and every snapshot rewrites it. The aim is 500 million records on 32 GiB.
+
+Done: the layers, and a store on disk that nodes do not use yet. [Open work](open-work.md#the-record-store-on-disk) has the remaining steps.
+
+## The layers
+
+`ledger-state/src/store/layered` has the changes of the open block, one immutable change set for each recent block, and a `RecordStore` with the rest.
+The digest is the same sum over entries, so no hash and no format changed.
+
+- **A merge changes no contents.** It writes the oldest set to the store, and swaps the list of sets of every live version that has that set. Older versions keep their base.
+  So any thread may merge any state at any time, and consensus does not know of it. A node's thread merges the parent of the retained blocks. If it is 8 blocks late, or in a
+  test without it, the next block merges. The simulator does all three, and merges too early as well.
+- **Pages are still copied**, by the merge. But they are freed after two blocks instead of 40, and off the block's path. A change counts as its old entry and 256 B against the copy quota.
+- **Reads own their page** by a reference count, and copy no value.
+- **Filters.** Each set has a Bloom filter, and 16 sets share another. They also hold each key's prefixes that end with a slash, so a claim of `player/7/` skips the sets too.
+- **Listings** are still charged for the pages that they keep alive. The merge happens later, so each version keeps a sample of 512 changed keys.
+
+Rejected without building them:
+
+| Option | Why not |
+|---|---|
+| States keep their base, and only new ones get the merged one | The 40 retained states then retain the copied pages as before, without a quota. |
+| Merging 40 sets at once in memory | It copies up to the whole map at once. |
+| Changing the base in place, with undo sets | Reads would take a lock that a merge holds. |
+| Merging on the idle-priority pool | On a busy host it starves, and the sequencer does all of the work unmetered. |
+
+### Results
+
+`cargo bench --bench state -- 10000000 20000 [scattered]`, before and after, three pairs of concurrent runs. The host had a load of 100 to 150 on 32 cores, so blocks are in
+processor time, and only differences above 20% mean anything. Reads follow 40 blocks at 1,400 starts and hand-backs a second, so the sets are large.
+
+| Medians of each run | Adjacent, before | After | Scattered, before | After |
+|---|---|---|---|---|
+| 750 starts (ms) | 71, 34, 37 | 53, 34, 37 | 416, 588, 787 | 116, 153, 182 |
+| So starts per second in 90 ms per block | above 2,000 | above 2,000 | 410, 290, 210 | 1,450, 1,110, 930 |
+| 560 starts and 560 hand-backs (ms) | 49, 49, 67 | 55, 57, 68 | 320, 266, 328 | 255, 188, 230 |
+| Their merge, on its own thread (ms) | | 18, 17, 22 | | 135, 101, 131 |
+| Resident memory after them (GB) | 2.6 | 2.5 | 13.0 | 3.9 |
+| 5,000 checkpoints (ms) | 16, 14, 15 | 16, 15, 17 | 20, 19, 24 | 16, 17, 21 |
+| Read of 1 key of a live match (µs) | 3.7, 3.2, 3.9 | 3.4, 3.4, 4.4 | 3.3, 3.0, 3.8 | 4.9, 3.9, 4.3 |
+| Of its 50 keys (µs) | 6.5, 5.9, 7.8 | 7.2, 9.3, 7.4 | 6.8, 6.5, 8.4 | 8.7, 8.0, 8.8 |
+| Of 50 other keys (µs) | 7.3, 7.3, 8.4 | 8.4, 11, 10 | 128, 110, 126 | 84, 64, 90 |
+| Listing of 1,000 records (µs) | 117, 103, 128 | 323, 321, 426 | 209, 190, 252 | 666, 515, 494 |
+| Writing a snapshot (s) | 0.6 | 1.0 | 0.7 | 1.7 |
+
+Two more pairs with adjacent keys gave 4.0 and 4.4 µs against
+4.3 and 3.8 µs for one key of a live match, and 8.3 and 7.3 against 8.5 and 6.9 for all 50. The target of 1,400 scattered starts a second was met in one run of three, and is unmeasured on a quiet host.
+
+| Change, one run each | Before | After |
+|---|---|---|
+| Keys that differ in their last byte share a cache line of a filter; no atomic `or`; a lookup first tries the entry after the previous one. 560 adjacent starts and hand-backs, against the old tree | 1.26 times | 1.04 times |
+| The same: read of 50 adjacent keys | 1.7 times | 1.15 times |
+| Searching the base for all keys of a request in lockstep, so that the cache misses overlap. 750 scattered starts | 225 ms | 160 ms |
+| Loading eight keys of each node before a single search | | No gain, removed |
+
+The wrong guess was that the copies were nearly all of the cost. Without them a scattered key still took 6 µs, of which 2.4 µs were cache misses in the base.
+
+What it costs: a listing seeks in each set that has its prefix, and the merge adds about 0.35 µs per adjacent change and 2.2 µs per scattered one to a node's processor time.
+A prefix claim also passes over the unmerged deletions under its prefix, which only the leader's time quota bounds.
+
+## fjall against RocksDB
+
+20 million records with keys of 20 B and values of 73 B, no compression, a cache of 64 MiB, 4 cores. Then 80 synced batches of 500,000 uniformly random keys, so twice the data, each followed by a wait for
+compaction. The write figures are those of the last three quarters. One run each, of fjall 3.1.14 and a prebuilt RocksDB 11.8.1, on the same busy host. *Ingested* batches are written as sorted tables, without the journal.
+
+| | fjall, batch | fjall, ingested | RocksDB, batch | RocksDB, ingested |
+|---|---|---|---|---|
+| Written per key (B) | 731 to 781 | 615 to 643 | 442 to 566 | 532 to 541 |
+| Processor time per key (µs) | 7.2 to 7.5 | 3.5 to 4.2 | 2.8 to 3.8 | 2.8 to 2.9 |
+| Batch: median; worst (s) | 0.39; 0.62 | 0.17; 0.34 | 0.37; 2 | 0.11; 0.25 |
+| Peak disk per record (B) | 168 | 143 | 128 | 111 |
+| Anonymous memory (MiB) | 390 | 126 | 362 | 160 |
+| Reads per core-second, from the page cache | 84,000 | 113,000 | 54,000 | 78,000 |
+| The same, cold | 15,000 | 24,000 | 31,000 | 17,000 |
+| Cold open (s) | 0.06 | 0.08 | 2.0 | 0.07 |
+
+**fjall, with ingestion.** RocksDB writes 15% less and takes a quarter less time to write, which does not pay for an estimated 40 CPU minutes in every first build. Both meet 50,000 and 15,000 reads per core.
+200,000 matches change 19,000 keys a second with their locks, which is 12 MB/s at this size, against a limit of 40. 500 million records need one or two more levels: that is an estimated 25 to 35 MB/s, so measure it first.
+
+`crates/store` is that implementation. The height is the last key of each batch. Traps in fjall, from its source and from the tests:
+
+- A worker does one compaction step for each ingestion, however many are due. After a failure it only logs and exits, and ingestion continues. So the store has no worker, and compacts before each batch.
+- It does not verify the checksum of its list of tables: a flipped bit aborted the process. The store verifies it first. After that, a flip in each byte of a small store gave either the right entries or a corruption error.
+- It deletes a keyspace whose `current` file is missing, and treats a directory without `version` as new.
+- These fixes use undocumented methods, so the version is pinned.
+
+The state benchmark on it, with 10 million scattered records in the page cache and no prefetching, one run: 750 starts took 425 ms, a read of a live match 6 µs, and of another record 8 µs.
+Creating the store ran at 270 MB per core-second, and a scan at 225. So without prefetching the disk brings the old limit back, even when it is warm.
+
+## The design of the rest
+
+- **A restart point is a pair:** the store at height H, and a snapshot of everything else at H, the *rows*. Write and sync the rows, wait until H is 40 blocks old, write one batch for H, and only then
+  delete the previous rows and log. At a start, the store's height selects the rows. A durable store is therefore merged only on request, and 150 to 300 sets are then in memory.
+- **Locks** are in the same map, so they reach the store. That doubles the writes of a long match, and a live match would be read from disk.
+  An index of the locks in memory, 30 B for each, avoids those reads. It can be rebuilt at a start by looking up the rows' keys, but 10 million cold lookups take minutes, so store it with the rows.
+- **Names and outcomes** go into the same layers, under the key prefixes `f8` to `fe`, which no UTF-8 key has. One batch then covers them all. Each table keeps its own digest and count, over its keys without the prefix.
+- **The stream format stays.** `write_snapshot` already streams from the layers in bounded memory, and is right for a transfer and a backup. Only its reader must change.
