@@ -114,6 +114,7 @@ const HANDLE_COMMANDS = {
   async finish({ game }, result, ...operations) {
     await game.finish(buildTransaction(operations), result);
   },
+  replace_program: ({ game }, hash) => game.replaceProgram(hash),
   revoke: ({ game }) => game.revoke(),
   abandon: ({ game }) => game.abandon(),
   state: async ({ game }) => formatState(await game.read()),

@@ -99,6 +99,10 @@ public sealed class Delegation : IDisposable
     public string IssueObserverToken(TimeSpan? validity = null) =>
         (string)driver.Call(Id, "issue_observer_token", new() { ["validity_ms"] = validity })!;
 
+    /// <summary>Switches to a deployed program without unlocking a record. Completes when a checkpoint has its upgrade.</summary>
+    public Task ReplaceProgramAsync(string hash, CancellationToken cancellation = default) =>
+        driver.CallAsync<object?>(Id, "replace_program", new() { ["hash"] = hash }, cancellation);
+
     /// <summary>Invalidates every token for the slots, and disconnects their holders.</summary>
     public Task CloseSlotsAsync(IEnumerable<int> slots, CancellationToken cancellation = default) =>
         driver.CallAsync<object?>(Id, "close_slots", new() { ["slots"] = slots }, cancellation);

@@ -61,6 +61,9 @@ public sealed class DelegationInfo(Fields details)
     /// <summary>Why its program has failed, or why its ticks were not applied as of the last checkpoint, or null.</summary>
     public string? ProgramError => Details.Get<string?>("program_error");
 
+    /// <summary>Why the last replacement of its program has failed, or null.</summary>
+    public string? UpgradeError => Details.Get<string?>("upgrade_error");
+
     private Fields? End => Details.Get<Fields?>("end");
 }
 

@@ -138,6 +138,14 @@ export class Delegation {
     return this.#callSync("issue_observer_token", { validityMs }) as string;
   }
 
+  /**
+   * Switches to the deployed program `hash` without unlocking a record. Resolves when a checkpoint
+   * has its `handle_upgrade`. If that fails, the code is `program_rejected`, and nothing changes.
+   */
+  async replaceProgram(hash: string): Promise<void> {
+    await this.#call("replace_program", { hash });
+  }
+
   /** Invalidates every token for `slots`, and disconnects their holders. */
   async closeSlots(slots: readonly number[]): Promise<void> {
     await this.#call("close_slots", { slots });

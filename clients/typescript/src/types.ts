@@ -97,6 +97,8 @@ export interface DelegationInfo {
   region: string | null;
   /** Why its program has failed, or why its ticks were not applied as of the last checkpoint. */
   programError: string | null;
+  /** Why the last replacement of its program has failed. */
+  upgradeError: string | null;
   terms: {
     endHeight: number;
     checkpointIntervalMs: number;
@@ -104,6 +106,8 @@ export interface DelegationInfo {
     closedSlots: bigint;
     program: {
       hash: string;
+      /** The program that `hash` replaces, until a checkpoint has the switch. */
+      previousHash: string | null;
       /** Rounded to the nearest integer. */
       tickMs: number | null;
       tickNs: number | null;

@@ -70,6 +70,10 @@ pub struct Delegation {
     pub fuel: Option<u32>,
     /// Why the program has failed, or why its ticks were not applied as of the last checkpoint.
     pub program_error: Option<String>,
+    /// The program that `program` replaces, until a checkpoint has the switch.
+    pub previous_program: Option<String>,
+    /// Why the last replacement of the program has failed.
+    pub upgrade_error: Option<String>,
     /// Set if the name ended with this delegation.
     pub outcome: Option<Outcome>,
 }
@@ -276,6 +280,8 @@ impl From<&DelegationInfo> for Delegation {
                 .and_then(|program| Some(program.random_seed?.to_string())),
             fuel: info.terms.program.map(|program| program.fuel_limit),
             program_error: info.program_error.clone(),
+            previous_program: info.terms.upgrade.previous.map(|hash| hash.to_string()),
+            upgrade_error: info.upgrade_error.clone(),
             outcome: match continuation {
                 Some(Continuation::Terminal(outcome)) => Some(outcome.into()),
                 _ => None,

@@ -207,6 +207,7 @@ impl Handle {
             ("finish", [result, operations @ ..]) => {
                 game.finish_with_result(build_transaction(operations), result.as_bytes()).await?;
             }
+            ("replace_program", [hash]) => game.replace_program(parse_word(hash)).await?,
             ("revoke", []) => game.revoke().await?,
             ("abandon", []) => game.close().await?,
             ("state", []) => return Ok(format_state(&*game.read().await?)),

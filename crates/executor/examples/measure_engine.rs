@@ -168,6 +168,7 @@ fn create_notice(index: usize) -> LeaseEvent {
     LeaseEvent::Granted(GrantNotice {
         number: grant.assignment.number,
         terms: Terms {
+            upgrade: Default::default(),
             end_height: Height::MAX,
             checkpoint_interval_ms: 1000,
             weight: 1,

@@ -44,7 +44,9 @@ impl Class {
             Kind::Resume | Kind::Reassign => Self::Resume,
             Kind::AddKeys => Self::Join,
             Kind::Delegate => Self::Delegate,
-            Kind::Write | Kind::DeployProgram | Kind::RemoveProgram => Self::Direct,
+            Kind::Write | Kind::DeployProgram | Kind::RemoveProgram | Kind::ReplaceProgram => {
+                Self::Direct
+            }
             Kind::Extend
             | Kind::Revoke
             | Kind::WithdrawRevoke

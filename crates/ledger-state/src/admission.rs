@@ -106,6 +106,7 @@ impl State {
             Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
             | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. })
             | Body::Revoke(numbers)
+            | Body::ReplaceProgram { delegations: numbers, .. }
             | Body::Close(numbers) => check_batch(numbers.iter().copied()),
             Body::RevokeRange { first, last, kept, .. } => check_range(*first, *last, kept),
             Body::WithdrawRevokes(withdrawal) => match &withdrawal.selection {
@@ -219,6 +220,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::Extend(_)
         | Body::Resume { .. }
         | Body::DeployProgram(_)
+        | Body::ReplaceProgram { .. }
         | Body::RetireNames { .. } => {
             (permissions.iter().any(|held| matches!(held, Permission::Write(_))), "write")
         }

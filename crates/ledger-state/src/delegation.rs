@@ -57,6 +57,8 @@ pub struct Delegation {
     pub has_deleted_temporary: bool,
     pub locality: Locality,
     pub public: leasehold_protocol::PublicKeys,
+    /// As in `DelegationInfo`.
+    pub upgrade_error: Option<Arc<str>>,
 }
 
 leasehold_protocol::define_layout!(Delegation {
@@ -67,6 +69,7 @@ leasehold_protocol::define_layout!(Delegation {
     skipped: [lineage, contents],
     added: [
         public,
+        upgrade_error,
     ],
 });
 
@@ -151,6 +154,7 @@ impl Delegation {
             + self.public.get_list().map_or(0, count_list_bytes)
             + SLOT_BYTES * self.slots.len() as u64
             + self.get_program_error().map_or(0, str::len) as u64
+            + self.upgrade_error.as_deref().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
         if let Some(End { continuation: Continuation::Successor(_), .. }) = self.end {
             // The successor is charged for what it inherited. Keys that can change may not be.
@@ -232,6 +236,7 @@ impl Delegation {
             is_reserved: self.reserved_until.is_some(),
             region: self.locality.region.as_deref().map(str::to_owned),
             program_error: self.get_program_error().map(str::to_owned),
+            upgrade_error: self.upgrade_error.as_deref().map(str::to_owned),
         }
     }
 

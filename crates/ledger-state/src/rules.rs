@@ -53,6 +53,7 @@ define_rules! {
     // Checkpoints
     records_utilization: Four,
     stores_program_errors: Four,
+    upgrades_programs: Six,
     accepts_fence_checkpoints: Five,
     uses_latest_models: Four,
 

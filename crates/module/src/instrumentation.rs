@@ -24,10 +24,12 @@ use crate::memory_access::{Relocator, create_mark_range_function, mark_store, re
 use crate::metering::Meter;
 use crate::nans::{canonicalize_operand, canonicalize_result};
 use crate::validation::validate_within_budget;
-use crate::{CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES};
+use crate::{
+    CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES, UPGRADE_EXPORT,
+};
 
 /// The functions that follow the module's own.
-pub const ADDED_FUNCTION_COUNT: u32 = 4;
+pub const ADDED_FUNCTION_COUNT: u32 = 5;
 /// Runs the start function, and saves the globals. It has the type of [`CALL_EXPORT`].
 pub const INITIALIZE_EXPORT: &str = "initialize";
 
@@ -66,6 +68,7 @@ struct Rewriter<'a> {
     initial_pages: i32,
     max_pages: i32,
     call_function: u32,
+    upgrade_function: Option<u32>,
     start_function: Option<u32>,
 }
 
@@ -93,9 +96,14 @@ impl<'a> Rewriter<'a> {
             code.function(&rewrite_function((body_index, body), &self.signatures, additions)?);
         }
         let grow = create_grow_function(additions.page_count_global, self.max_pages);
-        let (initialize, call) = self.create_entry_points();
-        let functions: [_; ADDED_FUNCTION_COUNT as usize] =
-            [(create_mark_range_function(), 2, 0), (grow, 1, 1), (initialize, 1, 0), (call, 1, 0)];
+        let [initialize, call, upgrade] = self.create_entry_points();
+        let functions: [_; ADDED_FUNCTION_COUNT as usize] = [
+            (create_mark_range_function(), 2, 0),
+            (grow, 1, 1),
+            (initialize, 1, 0),
+            (call, 1, 0),
+            (upgrade, 1, 0),
+        ];
         for (type_index, (function, parameter_count, result_count)) in
             (self.signatures.count_types()..).zip(functions)
         {
@@ -109,6 +117,7 @@ impl<'a> Rewriter<'a> {
         exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
         exports.export(INITIALIZE_EXPORT, ExportKind::Func, first_function + 2);
         exports.export(CALL_EXPORT, ExportKind::Func, first_function + 3);
+        exports.export(UPGRADE_EXPORT, ExportKind::Func, first_function + 4);
         Ok(self.assemble_module(&exports, &code))
     }
 
@@ -149,8 +158,10 @@ impl<'a> Rewriter<'a> {
             Payload::ExportSection(reader) => {
                 for export in reader {
                     let export = export?;
-                    if export.name == CALL_EXPORT {
-                        self.call_function = export.index;
+                    match export.name {
+                        CALL_EXPORT => self.call_function = export.index,
+                        UPGRADE_EXPORT => self.upgrade_function = Some(export.index),
+                        _ => {}
                     }
                 }
             }
@@ -169,8 +180,8 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Adds the page count and a saved copy of each mutable global. Returns the functions that
-    /// initialize the instance and that make a call.
-    fn create_entry_points(&mut self) -> (Function, Function) {
+    /// initialize the instance, make a call, and run an upgrade if the module has one.
+    fn create_entry_points(&mut self) -> [Function; 3] {
         let page_count_type = GlobalType { val_type: ValType::I32, mutable: true, shared: false };
         self.add_global(page_count_type, ConstExpr::i32_const(self.initial_pages));
         let (mut initialize, mut call) = (Function::new([]), Function::new([]));
@@ -184,8 +195,13 @@ impl<'a> Rewriter<'a> {
             call.instructions().global_get(saved_index).global_set(*index);
         }
         initialize.instructions().end();
+        let mut upgrade = call.clone();
+        if let Some(upgrade_function) = self.upgrade_function {
+            upgrade.instructions().local_get(0).call(upgrade_function);
+        }
+        upgrade.instructions().end();
         call.instructions().local_get(0).call(self.call_function).end();
-        (initialize, call)
+        [initialize, call, upgrade]
     }
 
     fn assemble_module(&self, exports: &ExportSection, code: &CodeSection) -> Vec<u8> {

@@ -6,7 +6,7 @@ use wasmparser::types::{EntityType, TypesRef};
 use wasmparser::{BinaryReaderError, FuncType, Parser, Payload, Validator, WasmFeatures};
 
 use crate::data_flow::Signatures;
-use crate::{CALL_EXPORT, IMPORT_MODULE, MAX_GUEST_PAGES, MEMORY_EXPORT};
+use crate::{CALL_EXPORT, IMPORT_MODULE, MAX_GUEST_PAGES, MEMORY_EXPORT, UPGRADE_EXPORT};
 
 /// Lime1 is what LLVM emits by default. In it and in SIMD, only stores, `memory.copy`, `memory.fill`,
 /// `memory.grow` and `global.set` change an instance, and the instrumentation relies on that.
@@ -143,6 +143,9 @@ fn check_exports(types: TypesRef<'_>) -> Result<(), Error> {
         return Err(Error::Invalid(format!("the module does not export {CALL_EXPORT:?}: {hint}")));
     };
     check_signature(types, &format!("export {CALL_EXPORT:?}"), entity, (&[I32], &[]))?;
+    if let Some(entity) = find_export(UPGRADE_EXPORT) {
+        check_signature(types, &format!("export {UPGRADE_EXPORT:?}"), entity, (&[I32], &[]))?;
+    }
     match find_export(MEMORY_EXPORT) {
         Some(EntityType::Memory(_)) => Ok(()),
         _ => Err(Error::Invalid(format!(

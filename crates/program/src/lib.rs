@@ -19,7 +19,7 @@ use std::hash::Hasher;
 pub use host::TestMatch;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
-pub use host::handle_call;
+pub use host::{handle_call, handle_upgrade};
 
 /// An error rejects the call, which then changes nothing. The caller receives its text.
 pub type Result<T = ()> = std::result::Result<T, std::borrow::Cow<'static, str>>;
@@ -30,6 +30,12 @@ pub trait Program {
 
     /// Runs once per tick period, if the delegation has one.
     fn handle_tick(_context: &mut Context, _tick: Tick) -> Result {
+        Ok(())
+    }
+
+    /// Runs once when this program replaces another in a match, before its first input or tick.
+    /// Convert the records here. After an error or a panic, the match keeps the other program.
+    fn handle_upgrade(_context: &mut Context) -> Result {
         Ok(())
     }
 }
@@ -159,6 +165,14 @@ macro_rules! export_program {
         unsafe extern "C" fn leasehold_call_v1(frame: *mut u8) {
             // SAFETY: The executor passes a frame of ABI version 1.
             unsafe { $crate::handle_call::<$program>(frame) }
+        }
+
+        #[cfg(target_arch = "wasm32")]
+        #[allow(unsafe_code)]
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn leasehold_upgrade_v1(frame: *mut u8) {
+            // SAFETY: As above.
+            unsafe { $crate::handle_upgrade::<$program>(frame) }
         }
 
         // Keeps a native build from reporting the program as dead code.

@@ -90,6 +90,20 @@ impl<P: Program> TestMatch<P> {
         Ok(())
     }
 
+    /// Returns a copy of the match that has run the [`Program::handle_upgrade`] of `Next`.
+    pub fn replace_program<Next: Program>(&self) -> Result<TestMatch<Next>> {
+        let mut next = TestMatch {
+            period_ms: self.period_ms,
+            fuel: self.fuel,
+            terms: self.terms.clone(),
+            state: self.state.clone(),
+            sequence: self.sequence,
+            tick_number: self.tick_number,
+            program: PhantomData,
+        };
+        next.run_call(Next::handle_upgrade).map(|_| next)
+    }
+
     /// Returns `None` if the record is absent, or is not in the match.
     pub fn get_value(&self, key: &str) -> Option<&[u8]> {
         self.state.get_value(self.state.find_key(key)?)

@@ -4,7 +4,7 @@
 
 use std::slice;
 
-use crate::{Context, Program, Tick};
+use crate::{Context, Program, Result, Tick};
 
 const ABSENT: usize = usize::MAX;
 const TIMER_SLOT: u32 = u32::MAX;
@@ -66,6 +66,27 @@ impl Span {
 /// `frame` must be the argument of `leasehold_call_v1`.
 #[inline]
 pub unsafe fn handle_call<P: Program>(frame: *mut u8) {
+    let handle = |context: &mut Context, frame: &Frame| {
+        let &Frame { tick: number, elapsed_periods, period_ms, .. } = frame;
+        match frame.slot {
+            TIMER_SLOT => P::handle_tick(context, Tick { number, elapsed_periods, period_ms }),
+            slot => P::handle_input(context, slot as u8, frame.input.get_bytes().unwrap_or(&[])),
+        }
+    };
+    // SAFETY: The caller's obligation.
+    unsafe { run_handler(frame, handle) }
+}
+
+/// # Safety
+///
+/// `frame` must be the argument of `leasehold_upgrade_v1`.
+pub unsafe fn handle_upgrade<P: Program>(frame: *mut u8) {
+    // SAFETY: The caller's obligation.
+    unsafe { run_handler(frame, |context, _| P::handle_upgrade(context)) }
+}
+
+#[inline]
+unsafe fn run_handler(frame: *mut u8, handle: impl FnOnce(&mut Context, &Frame) -> Result) {
     std::panic::set_hook(Box::new(|info| {
         let message = info.to_string();
         panic(message.as_ptr(), message.len());
@@ -75,13 +96,9 @@ pub unsafe fn handle_call<P: Program>(frame: *mut u8) {
     let (frame, records) = unsafe {
         (&*header, slice::from_raw_parts_mut(header.add(1).cast(), (*header).record_count))
     };
-    let &Frame { sequence, random_seed, tick: number, elapsed_periods, period_ms, .. } = frame;
+    let &Frame { sequence, random_seed, .. } = frame;
     let mut context = Context { host: Host { records }, sequence, random_seed, draw_count: 0 };
-    let result = match frame.slot {
-        TIMER_SLOT => P::handle_tick(&mut context, Tick { number, elapsed_periods, period_ms }),
-        slot => P::handle_input(&mut context, slot as u8, frame.input.get_bytes().unwrap_or(&[])),
-    };
-    if let Err(message) = result {
+    if let Err(message) = handle(&mut context, frame) {
         reject(message.as_ptr(), message.len());
     }
 }

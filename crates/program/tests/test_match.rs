@@ -27,6 +27,21 @@ impl Program for Commands {
     }
 }
 
+struct Widened;
+
+impl Program for Widened {
+    fn handle_input(context: &mut Context, _: u8, _: &[u8]) -> Result {
+        context.reply(b"new");
+        Ok(())
+    }
+
+    fn handle_upgrade(context: &mut Context) -> Result {
+        let value = [context.get_value(0).ok_or("the state is absent")?, b"!"].concat();
+        context.set_value(0, value);
+        Ok(())
+    }
+}
+
 fn create_match() -> TestMatch<Commands> {
     let balance = 5_u64.to_le_bytes();
     TestMatch::new([
@@ -79,4 +94,15 @@ fn applies_created_records_releases_and_credits() {
     assert_eq!(game.get_value("unit/7"), Some(&b"1"[..]));
     assert_eq!(game.get_value("pool"), Some(&[0; 8][..]));
     assert_eq!(game.list_credits(), [("wallet/a", 5)]);
+}
+
+#[test]
+fn replaces_the_program_only_if_its_upgrade_succeeds() {
+    let mut game = create_match();
+    assert_eq!(game.replace_program::<Widened>().err().as_deref(), Some("the state is absent"));
+    game.send_input(0, b"").unwrap();
+    let mut game = game.replace_program::<Widened>().unwrap();
+    assert_eq!(game.send_input(0, b"").unwrap(), b"new");
+    let game = game.replace_program::<Commands>().unwrap();
+    assert_eq!(game.get_value("state"), Some(&b"changed!"[..]));
 }

@@ -39,6 +39,8 @@ pub struct DelegationInfo {
     pub is_reserved: bool,
     /// Why its program has failed, or why its ticks were not applied as of the last checkpoint.
     pub program_error: Option<String>,
+    /// Why the last replacement of its program has failed.
+    pub upgrade_error: Option<String>,
     /// The region that it was requested in, or else that of its first executor.
     pub region: Option<String>,
 }
@@ -49,6 +51,7 @@ crate::define_layout!(DelegationInfo {
         is_reserved, program_error] region [],
     added: [
         public,
+        upgrade_error,
     ],
 });
 
@@ -82,12 +85,14 @@ pub struct Terms {
     /// If the lease expires, the ledger itself starts a successor.
     pub reassigns: bool,
     pub program: Option<crate::ProgramTerms>,
+    pub upgrade: crate::ProgramUpgrade,
 }
 
 crate::define_layout!(Terms {
     released: [end_height, checkpoint_interval_ms, weight, closed_slots, has_standby, reassigns]
         program [],
     added: [
+        upgrade,
     ],
 });
 

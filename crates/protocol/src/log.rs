@@ -66,6 +66,8 @@ pub enum Origin {
     Slot { slot: SlotIndex, number: u64 },
     /// The timer of the delegation's program. The numbers increase, and skip missed ticks.
     Timer { tick: u64 },
+    /// The migration of a new program, which handles every later call.
+    Upgrade { number: u32 },
 }
 
 /// Applies a transaction's write set, and gives each written record `version`. `visit_release`

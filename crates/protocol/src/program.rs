@@ -68,18 +68,53 @@ impl ProgramChange {
     }
 }
 
+/// The last replacement of a name's program. Its successors inherit it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramUpgrade {
+    /// Counts the name's replacements.
+    pub number: u32,
+    /// Until a checkpoint has the result: the program of the committed state. `ProgramTerms::hash`
+    /// is the new one meanwhile, and becomes this again if the upgrade fails.
+    pub previous: Option<ProgramHash>,
+}
+
+/// A checkpoint with a success has the upgrade's transaction, and no earlier checkpoint has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeResult {
+    /// That of the [`ProgramUpgrade`].
+    pub number: u32,
+    /// Has at most `MAX_PROGRAM_ERROR_BYTES`.
+    pub error: Option<String>,
+}
+
+impl crate::Terms {
+    /// Returns the program that wrote the committed state.
+    pub fn get_committed_program(&self) -> Option<ProgramHash> {
+        self.upgrade.previous.or(self.program.map(|program| program.hash))
+    }
+}
+
 /// Starts a `ProgramStatus::error` for which the executor's host is at fault, and not the program.
 /// The ledger moves such a match only to executors on which it has not failed.
 pub const HOST_FAILURE_PREFIX: &str = "the executor cannot run the program: ";
 
 /// What a checkpoint says of its delegation's program. It replaces the previous checkpoint's.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ProgramStatus {
     /// When the next tick is due, counting `BLOCK_TIME` per height. A successor keeps that phase.
     pub next_tick_ms: Option<u64>,
     /// Why its ticks are not applied. Has at most `MAX_PROGRAM_ERROR_BYTES`.
     pub error: Option<String>,
+    /// The ledger does not store it.
+    pub upgrade: Option<UpgradeResult>,
 }
+
+crate::define_layout!(ProgramStatus {
+    released: [next_tick_ms] error [],
+    added: [
+        upgrade,
+    ],
+});
 
 impl ProgramTerms {
     /// A `tick_period` above the maximum becomes the maximum.

@@ -40,6 +40,7 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Frame {
         Cause::Tick { number, elapsed_periods, period } => {
             (TIMER_SLOT, &[][..], number, elapsed_periods, round_period(number, period))
         }
+        Cause::Upgrade => (TIMER_SLOT, &[][..], 0, 0, 0),
     };
     let record_count = call.records.len();
     let input_start = TABLE_START + record_count * SPAN_BYTES;

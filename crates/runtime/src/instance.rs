@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use leasehold_module::{
     ADDED_FUNCTION_COUNT, CALL_EXPORT, HEADER_BYTES, INITIALIZE_EXPORT, MAX_STORE_BYTES,
-    MEMORY_BYTES, MEMORY_EXPORT,
+    MEMORY_BYTES, MEMORY_EXPORT, UPGRADE_EXPORT,
 };
 use leasehold_protocol::limits::DEFAULT_FUEL;
 use leasehold_protocol::{Error, check_input_size};
@@ -28,6 +28,7 @@ const START_FUEL: u64 = DEFAULT_FUEL as u64;
 pub struct Program {
     store: Store<HostState>,
     entry_point: TypedFunc<u32, ()>,
+    upgrade_entry_point: TypedFunc<u32, ()>,
     memory: Memory,
     baseline: Baseline,
     reads_keys: bool,
@@ -63,9 +64,10 @@ impl Program {
             })?;
         let memory =
             instance.get_memory(&mut store, MEMORY_EXPORT).expect("the instrumentation exports it");
-        let [initialize, entry_point] = [INITIALIZE_EXPORT, CALL_EXPORT].map(|name| {
-            instance.get_typed_func(&mut store, name).expect("the instrumentation exports it")
-        });
+        let [initialize, entry_point, upgrade_entry_point] =
+            [INITIALIZE_EXPORT, CALL_EXPORT, UPGRADE_EXPORT].map(|name| {
+                instance.get_typed_func(&mut store, name).expect("the instrumentation exports it")
+            });
         set_fuel(memory.data_mut(&mut store), START_FUEL);
         let status = initialize.call(&mut store, 0);
         let flags = take_flags(memory.data_mut(&mut store));
@@ -78,6 +80,7 @@ impl Program {
         frame_area.filter(|byte| **byte != 0).for_each(|byte| *byte = 0);
         Ok(Self {
             entry_point,
+            upgrade_entry_point,
             function_count,
             reads_keys: module
                 .imports()
@@ -106,7 +109,11 @@ impl Program {
         host.keys = self.reads_keys.then(|| call.keys.get_keys().clone());
         host.start_epoch = get_epoch();
         self.store.set_epoch_deadline(1);
-        let status = self.entry_point.call(&mut self.store, FRAME_START as u32);
+        let entry_point = match call.cause {
+            Cause::Upgrade => &self.upgrade_entry_point,
+            Cause::Input { .. } | Cause::Tick { .. } => &self.entry_point,
+        };
+        let status = entry_point.call(&mut self.store, FRAME_START as u32);
 
         let (memory, HostState { effects, .. }) = self.memory.data_and_store_mut(&mut self.store);
         let (header, memory) = memory.split_at_mut(HEADER_BYTES);

@@ -46,8 +46,17 @@ pub struct Call<'a> {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Cause<'a> {
-    Input { slot: SlotIndex, input: &'a [u8] },
-    Tick { number: u64, elapsed_periods: u32, period: Duration },
+    Input {
+        slot: SlotIndex,
+        input: &'a [u8],
+    },
+    Tick {
+        number: u64,
+        elapsed_periods: u32,
+        period: Duration,
+    },
+    /// The first call of a program that replaces another.
+    Upgrade,
 }
 
 /// What a call produced. After an error, only `log_lines` and `fuel` have a meaning.

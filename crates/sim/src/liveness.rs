@@ -53,6 +53,9 @@ fn describe_stopped_timer(world: &World) -> Option<String> {
     let Context { checker, cluster, recovery_height, .. } = &world.context;
     let active = checker.list_active_delegations().iter();
     active.filter_map(|&number| checker.find_delegation(number)).find_map(|info| {
+        if info.terms.upgrade.previous.is_some() {
+            return Some(format!("delegation {} does not switch programs", info.assignment.number));
+        }
         info.terms.program?.tick_period_ns?;
         let (record, tick_height) = checker.timers.find_timer(&info.name)?;
         let capacity_bytes =

@@ -18,25 +18,37 @@ pub struct Module {
     pub hash: ProgramHash,
 }
 
-/// They differ only in the length of a custom section. The last one is read in two parts.
+/// They differ only in their ID, which is their index, and in the length of a custom section.
+/// The last one is read in two parts.
 pub static MODULES: LazyLock<[Module; 3]> = LazyLock::new(|| {
     let text =
         include_str!("program.wat").trim_end().strip_suffix(')').expect("a module is a list");
-    [0, 1, MODULE_PART_BYTES].map(|byte_count| {
-        let text = format!(r#"{text} (@custom "padding" "{}"))"#, "x".repeat(byte_count));
+    [(0, 0), (1, 1), (2, MODULE_PART_BYTES)].map(|(id, byte_count)| {
+        let text = format!(
+            r#"{text} (global $id i64 (i64.const {id})) (@custom "padding" "{}"))"#,
+            "x".repeat(byte_count)
+        );
         let bytes = Bytes::from(wat::parse_str(text).expect("the module is valid"));
         Module { hash: ProgramHash::compute(&bytes), bytes }
     })
 });
 
-/// All runs share one compilation. Panics unless `module` is one of `MODULES`.
+/// Panics unless `hash` is that of one of `MODULES`.
+pub fn get_module_id(hash: ProgramHash) -> u64 {
+    let index = MODULES.iter().position(|module| module.hash == hash);
+    index.expect("programs: an executor misreads a module") as u64
+}
+
+/// All runs share the compilations.
 pub fn instantiate_program(module: &[u8]) -> Program {
-    static COMPILED: LazyLock<CompiledModule> = LazyLock::new(|| {
-        CompiledModule::compile(&MODULES[0].bytes, MemoryProtection::BoundsChecks)
-            .expect("the module compiles")
+    static COMPILED: LazyLock<[CompiledModule; 3]> = LazyLock::new(|| {
+        MODULES.each_ref().map(|module| {
+            CompiledModule::compile(&module.bytes, MemoryProtection::BoundsChecks)
+                .expect("the module compiles")
+        })
     });
-    assert!(MODULES.iter().any(|it| it.bytes == module), "programs: an executor misreads a module");
-    Program::instantiate(&COMPILED).expect("the module starts")
+    let id = get_module_id(ProgramHash::compute(module));
+    Program::instantiate(&COMPILED[id as usize]).expect("the module starts")
 }
 
 pub fn get_timer_key(match_name: &str) -> String {
@@ -53,26 +65,55 @@ pub struct TimerRecord {
     pub first_trap: u64,
     /// Each tick appends this much. Beyond `MAX_TIMER_BYTES`, it drops all that was appended.
     pub growth_bytes: u64,
+    /// The ID of the module that the match started with, or whose upgrade ran last.
+    pub module_id: u64,
+    /// The upgrade of the module with this ID traps.
+    pub trapping_id: u64,
+    /// The calls of a module other than `module_id`, and the upgrades of that one.
+    pub misfit_count: u64,
 }
 
 impl TimerRecord {
     pub fn encode(self) -> Vec<u8> {
-        [self.period_sum, self.last_tick, self.first_trap, self.growth_bytes, MAX_TIMER_BYTES]
-            .map(u64::to_le_bytes)
-            .concat()
+        let ticks = [self.period_sum, self.last_tick, self.first_trap, self.growth_bytes];
+        let others = [MAX_TIMER_BYTES, self.module_id, self.trapping_id, self.misfit_count];
+        ticks.into_iter().chain(others).flat_map(u64::to_le_bytes).collect()
     }
 
     pub fn decode(value: &[u8]) -> Self {
-        let [period_sum, last_tick, first_trap, growth_bytes] =
-            std::array::from_fn(|index| u64::from_le_bytes(value.as_chunks().0[index]));
-        Self { period_sum, last_tick, first_trap, growth_bytes }
+        let [
+            period_sum,
+            last_tick,
+            first_trap,
+            growth_bytes,
+            _,
+            module_id,
+            trapping_id,
+            misfit_count,
+        ] = std::array::from_fn(|index| u64::from_le_bytes(value.as_chunks().0[index]));
+        Self {
+            period_sum,
+            last_tick,
+            first_trap,
+            growth_bytes,
+            module_id,
+            trapping_id,
+            misfit_count,
+        }
     }
 
-    /// Whether 1 to `max_count` ticks can turn the value `earlier` into `later`.
+    /// Whether 1 to `max_count` ticks and upgrades can turn the value `earlier` into `later`.
     pub fn is_reachable(earlier: &[u8], later: &[u8], max_count: u64) -> bool {
-        let (record, last_tick) = (Self::decode(earlier), Self::decode(later).last_tick);
-        let header = Self { period_sum: last_tick, last_tick, ..record }.encode();
+        let (record, Self { last_tick, module_id, .. }) =
+            (Self::decode(earlier), Self::decode(later));
+        let header = Self { period_sum: last_tick, last_tick, module_id, ..record }.encode();
         let Some(tail) = later.strip_prefix(&header[..]) else { return false };
+        let Some(max_count) = max_count.checked_sub((module_id != record.module_id).into()) else {
+            return false;
+        };
+        if last_tick == record.last_tick {
+            return tail == &earlier[header.len()..];
+        }
         let growth_bytes = record.growth_bytes.max(1) as usize;
         // Each tick appends the low byte of its number. An executor may skip numbers.
         let is_appended = |bytes: &[u8], min_count: usize| {

@@ -1,4 +1,5 @@
 ;; The workload's program. Record 0 has the match's marks, and record 1 is a `TimerRecord`.
+;; Each module adds the global `$id`.
 (module
   (import "leasehold_v1" "find_key" (func $find_key (param i32 i32) (result i32)))
   (import "leasehold_v1" "reject" (func $reject (param i32 i32)))
@@ -26,7 +27,7 @@
     (memory.fill (local.get $length) (i32.wrap_i64 (local.get $number)) (i32.load (i32.const 24)))
     (local.set $length (i32.add (local.get $length) (i32.load (i32.const 24))))
     (if (i32.gt_u (local.get $length) (i32.load (i32.const 32)))
-      (then (local.set $length (i32.const 40))))
+      (then (local.set $length (i32.const 64))))
     (i32.store (local.get $entry) (i32.const 0))
     (i32.store offset=4 (local.get $entry) (local.get $length)))
 
@@ -51,7 +52,25 @@
       return)
     (call $reject (i32.add (local.get $input) (i32.const 24)) (i32.const 20)))
 
+  (func $get_timer (param $frame i32) (result i32)
+    (i32.load (call $get_entry (local.get $frame) (i32.const 1))))
+
+  (func $count_misfit (param $frame i32)
+    (call $add_integer (i32.add (call $get_timer (local.get $frame)) (i32.const 56)) (i64.const 1)))
+
+  (func $owns_state (param $frame i32) (result i32)
+    (i64.eq (i64.load offset=40 (call $get_timer (local.get $frame))) (global.get $id)))
+
+  ;; The ID comes first, so that a trap must undo it.
+  (func (export "leasehold_upgrade_v1") (param $frame i32)
+    (if (call $owns_state (local.get $frame)) (then (call $count_misfit (local.get $frame))))
+    (i64.store offset=40 (call $get_timer (local.get $frame)) (global.get $id))
+    (if (i64.eq (i64.load offset=48 (call $get_timer (local.get $frame))) (global.get $id))
+      (then unreachable)))
+
   (func (export "leasehold_call_v1") (param $frame i32)
+    (if (i32.eqz (call $owns_state (local.get $frame)))
+      (then (call $count_misfit (local.get $frame))))
     (if (i64.eqz (i64.load offset=16 (local.get $frame)))
       (then (call $handle_input (local.get $frame)))
       (else (call $handle_tick (local.get $frame))))))

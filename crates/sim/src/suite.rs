@@ -102,6 +102,9 @@ const RARE_PATHS: &[&str] = &[
     "network.loss",
     "network.reorder",
     "network.stream_delay",
+    "upgrade.committed",
+    "upgrade.failed",
+    "upgrade.inherited",
 ];
 
 thread_local! {

@@ -1,5 +1,5 @@
-// docs/programs.md: "To replace the program of a running match, `revoke` it first."
-// The game server has auto_resume, which that page recommends. With --control it has not.
+// `resume --program` takes effect on a match that its owner has revoked.
+// The game server has auto_resume. With --control it has not.
 import { readFileSync } from "node:fs";
 import { createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

@@ -101,6 +101,9 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
         case ["finish", var result, .. var operations]:
             await game.FinishAsync(BuildTransaction(operations), Encoding.UTF8.GetBytes(result));
             return "";
+        case ["replace_program", var hash]:
+            await game.ReplaceProgramAsync(hash);
+            return "";
         case ["revoke"]:
             await game.RevokeAsync();
             return "";

@@ -10,6 +10,9 @@ import { BINARY, SDKS, startAdapter } from "../adapters.js";
 
 const toHex = (text) => Buffer.from(text).toString("hex");
 const toInteger = (integer) => toHex(BigUint64Array.of(BigInt(integer)).buffer);
+const TALLY_PROGRAM = fileURLToPath(
+  new URL("../../../examples/assemblyscript/tally.wasm", import.meta.url),
+);
 const RACE_PROGRAM = fileURLToPath(
   new URL("../../../crates/program/examples/race.wasm", import.meta.url),
 );
@@ -164,6 +167,19 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
         assert.equal(Number(next), (position += Number(roll)));
       }
       assert.equal(await run(`outcome ${key}`), `finished ${toHex(key)}`);
+    });
+
+    test(`${sdk} replaces the program of a running match`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/replaced`];
+      const tally = await run(`deploy ${TALLY_PROGRAM}`);
+      const race = await run(`deploy ${RACE_PROGRAM}`);
+      await run(`delegate game ${key} ${key} program=${tally}`);
+      await assert.rejects(run(`replace_program game ${"0".repeat(64)}`), { code: "not_found" });
+      await run(`replace_program game ${race}`);
+      assert.match(await run("call game roll"), /^rolled/);
+
+      await run(`delegate starved ${key}-starved ${key}-starved program=${tally},fuel=1`);
+      await assert.rejects(run(`replace_program starved ${race}`), { code: "program_rejected" });
     });
 
     test(`${sdk} passes a tick period of 60 Hz and a public seed exactly`, async (context) => {

@@ -350,6 +350,9 @@ fn format_delegation(DelegationResponse { height, delegation }: &DelegationRespo
         delegation.fuel.map(|fuel| ("fuel", format!("{fuel} per call"))),
         (delegation.program_error.as_ref())
             .map(|error| ("program error", error.replace(char::is_control, " "))),
+        delegation.previous_program.clone().map(|hash| ("switching from", hash)),
+        (delegation.upgrade_error.as_ref())
+            .map(|error| ("upgrade error", error.replace(char::is_control, " "))),
         Some(("state", format_state(delegation))),
         Some(("checkpoint", format!("sequence {committed_sequence} at height {committed_height}"))),
         Some(end),

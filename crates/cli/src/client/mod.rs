@@ -11,6 +11,7 @@ mod records;
 mod replacement;
 mod status;
 mod tokens;
+mod upgrades;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -124,6 +125,9 @@ impl ClientCommand {
                 invocation.run(programs::list_programs)
             }
             Self::Program(ProgramCommand::Run(invocation)) => invocation.run(programs::run_program),
+            Self::Program(ProgramCommand::Replace(invocation)) => {
+                invocation.run(upgrades::replace_program)
+            }
             Self::Program(ProgramCommand::Remove(invocation)) => {
                 invocation.run(programs::remove_program)
             }

@@ -24,6 +24,9 @@ pub enum ProgramCommand {
     /// Run one tick or input of a module here, on a delegation's last checkpoint, and print its fuel.
     /// It changes nothing.
     Run(Invocation<RunArguments>),
+    /// Switch all matches of the profile's principal from one program to another, without unlocking
+    /// their records. Wait until each has committed the switch.
+    Replace(Invocation<super::upgrades::ReplaceArguments>),
     /// Remove a program that no active or resumable delegation names.
     Remove(Invocation<HashArgument>),
 }
@@ -48,6 +51,9 @@ pub struct RunArguments {
     number: DelegationNumber,
     /// The bytes that the program receives [default: run tick 1]
     input: Option<OsString>,
+    /// Run the module's upgrade instead.
+    #[arg(long, conflicts_with = "input")]
+    upgrade: bool,
     /// INPUT is base64.
     #[arg(long, requires = "input")]
     base64: bool,
@@ -81,7 +87,7 @@ pub(super) async fn deploy_program(context: &Context, arguments: DeployArguments
 }
 
 pub(super) async fn run_program(context: &Context, arguments: RunArguments) -> Result {
-    let RunArguments { file, number, input, base64, slot, fuel } = arguments;
+    let RunArguments { file, number, input, upgrade, base64, slot, fuel } = arguments;
     let input = input.map(|input| decode_input(&input, base64)).transpose()?;
     let mut program = Program::compile(&read_module(&file)?).map_err(|error| match error {
         CompileError::Program(error) => Failure::from(leasehold_client::Error::from(error)),
@@ -99,6 +105,7 @@ pub(super) async fn run_program(context: &Context, arguments: RunArguments) -> R
     let call = Call {
         cause: match &input {
             Some(input) => Cause::Input { slot, input },
+            None if upgrade => Cause::Upgrade,
             None => Cause::Tick { number: 1, elapsed_periods: 1, period },
         },
         sequence,

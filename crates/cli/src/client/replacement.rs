@@ -31,6 +31,11 @@ pub(super) async fn resume_with_change(
     let Some(mut successor) = find_unchanged_successor(context, number).await? else {
         return Err(refusal.into());
     };
+    // Only other fuel or another executor needs a revoke, which unlocks the records.
+    if let (Some(hash), None, None) = (change.hash, change.fuel_limit, &placement.executor) {
+        context.client.replace_programs(&[successor], None, hash).await?.remove(0)?;
+        return Ok(successor);
+    }
     check_request(context, &placement, change).await?;
     context.client.revoke(successor).await?;
     let replace = async {

@@ -38,6 +38,10 @@ pub fn create_handle_call(
                 builder.request_id(arguments.take_or("request_id", String::new())?).into_future(),
             )
         }
+        "replace_program" => {
+            let hash = arguments.take("hash")?;
+            to_call(async move { handle.replace_program(hash).await })
+        }
         "close_slots" => {
             let slots: Vec<_> = arguments.take("slots")?;
             to_call(async move { handle.close_slots(slots).await })

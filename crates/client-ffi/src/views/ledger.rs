@@ -25,7 +25,7 @@ convert_structs! {
         assignment, name, owner, executor, terms, revoke_height, committed_sequence,
         committed_height, slots, end, keys, prefixes, temporary, private_prefixes, public,
         standby,
-        is_reserved, region, program_error,
+        is_reserved, region, program_error, upgrade_error,
     }
     End { height, is_reverted, reason, continuation }
     HolderRank { delegation, epoch }
@@ -47,7 +47,8 @@ impl ToValue for Terms {
         let program = self.program.map(|program| {
             let tick_ms = program.tick_period_ns.map(|period| (period + 500_000) / 1_000_000);
             let random_seed = program.random_seed.map(Value::Amount);
-            map! { hash: program.hash.to_string(), tick_ms, tick_ns: program.tick_period_ns, random_seed, fuel: program.fuel_limit }
+            let previous_hash = self.upgrade.previous.map(|hash| hash.to_string());
+            map! { hash: program.hash.to_string(), previous_hash, tick_ms, tick_ns: program.tick_period_ns, random_seed, fuel: program.fuel_limit }
         });
         map! { end_height, checkpoint_interval_ms, weight, closed_slots, program }
     }

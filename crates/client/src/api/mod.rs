@@ -16,5 +16,6 @@ pub use client::*;
 pub use delegation::*;
 pub use feed::*;
 pub use keys::AdditionBuilder;
+pub use programs::Replacement;
 pub use read::*;
 pub use stream::*;

@@ -291,7 +291,12 @@ impl Engine {
             LeaseEvent::TermsChanged { number, terms } => {
                 self.voters.transfers.loader.set_terms(number, terms);
                 if let Some(index) = self.delegations.find_index(number) {
+                    let has_upgrade = self.delegations[index].terms.upgrade != terms.upgrade;
                     self.delegations.set_terms(index, terms);
+                    if has_upgrade {
+                        self.programs.follow_upgrade(&mut self.delegations, index, now);
+                        self.channels.replicate_programs(&self.delegations[index]);
+                    }
                     let height = self.feed.get_height();
                     self.channels.recheck_tokens(&mut self.delegations, index, height);
                 }

@@ -67,7 +67,7 @@ impl Engine {
             self.voters.transfers.loader.mark_revoked(member.notice.number);
         }
         // The replica's reference keeps the program compiled until the match has its own.
-        if let Some(ReplicaMember { state, timer, module: _module }) = replica {
+        if let Some(ReplicaMember { state, timer, modules: _modules }) = replica {
             let index =
                 self.delegations.insert_promoted((state, timer), member, (lease, height), now);
             if member.is_revoked {
@@ -130,8 +130,9 @@ impl Engine {
     ) -> Option<(MemberIndex, ReplicaMember)> {
         // This reference keeps the program compiled until the replica has its own.
         let served = self.delegations.find_index(number).map(|index| &self.delegations[index]);
-        let key = served.and_then(|it| Some((it.owner, it.terms.program?.into())));
-        let _module = key.map(|key| self.programs.modules.acquire_module(key));
+        let modules = &mut self.programs.modules;
+        let _modules =
+            served.map(|served| modules.acquire_programs(served.owner, served.list_programs()));
         let delegation = self.remove_delegation(number, reason)?;
         let member = delegation.gate_member?.member;
         Some((

@@ -31,6 +31,7 @@ mod switches;
 mod timers;
 mod tokens;
 mod unreachable;
+mod upgrades;
 mod uploads;
 mod withdrawals;
 mod work_limits;

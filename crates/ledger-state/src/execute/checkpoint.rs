@@ -211,6 +211,7 @@ fn prepare_checkpoint(
         executor: base.executor.clone(),
         locality: base.locality.clone(),
         public: base.public.clone(),
+        upgrade_error: base.upgrade_error.clone(),
         sequence: checkpoint.get_sequence(),
         last_tick: checkpoint.last_tick,
         program_status: checkpoint.program_status.clone(),
@@ -293,7 +294,10 @@ fn check_progress(
         update.new_epochs.as_ref().is_some_and(|(starts, _)| !starts.is_empty())
     };
     let has_fence = accepts_fences && checkpoint.slots.iter().any(adds_epoch);
-    let error_bytes = checkpoint.get_program_error().map(str::len);
+    let upgrade = checkpoint.get_upgrade_result();
+    let errors =
+        [checkpoint.get_program_error(), upgrade.and_then(|result| result.error.as_deref())];
+    let error_bytes = errors.into_iter().flatten().map(str::len).max();
     check_limit(
         "the program error's size in bytes",
         error_bytes.unwrap_or(0),

@@ -88,6 +88,9 @@ impl PendingBlock {
         if let Some(locks) = prepared.locks {
             self.store_lock_changes(&self.get_row(checkpoint.delegation), *locks);
         }
+        if let Some(result) = checkpoint.get_upgrade_result() {
+            self.complete_upgrade(checkpoint.delegation, result);
+        }
         let Some(ending) = &checkpoint.ending else { return };
         let number = checkpoint.delegation;
         let is_revoked = self.state.is_revoked(number);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use leasehold_protocol::limits::{BLOCK_TIME, FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
     AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
-    Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState, Terms,
+    Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState,
 };
 
 use super::PendingBlock;
@@ -73,6 +73,7 @@ impl PendingBlock {
         let predecessor = self.get_row(number);
         let origin = predecessor.assignment.origin;
         let (assignment, executor) = self.assign_lease(lease, Some(origin));
+        let terms = self.state.change_program(predecessor.terms, change);
         let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
         let skipped_ms = match self.state.get_rules().postpones_ticks_after_restore {
             true => {
@@ -85,16 +86,19 @@ impl PendingBlock {
             lineage: predecessor.lineage.clone(),
             assignment,
             executor,
-            terms: Terms {
-                program: predecessor.terms.program.map(|it| change.apply_to(it)),
-                ..predecessor.terms
-            },
+            terms,
+            upgrade_error: predecessor
+                .upgrade_error
+                .clone()
+                .filter(|_| terms.upgrade == predecessor.terms.upgrade),
             revoke_height: None,
             sequence: predecessor.sequence,
             last_tick: predecessor.last_tick,
             program_status: (predecessor.get_next_tick_ms())
                 .map(|time| time.saturating_add(skipped_ms))
-                .map(|time| Box::new(ProgramStatus { next_tick_ms: Some(time), error: None })),
+                .map(|time| {
+                    Box::new(ProgramStatus { next_tick_ms: Some(time), error: None, upgrade: None })
+                }),
             committed_height: assignment.start_height,
             slots: predecessor.slots.iter().map(inherit_slot).collect(),
             contents: predecessor.contents.clone(),

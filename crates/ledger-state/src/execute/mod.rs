@@ -33,6 +33,7 @@ mod revocation;
 mod settlement;
 mod temporary;
 mod unreachable;
+mod upgrades;
 mod write;
 
 use std::collections::BTreeSet;
@@ -377,6 +378,9 @@ impl PendingBlock {
             Body::DeployProgram(module) => self.apply_deploy_program(signer, module),
             Body::RemoveProgram(hash) => self.apply_remove_program(signer, *hash),
             Body::FinalizeUpgrade(version) => self.state.finalize_upgrade(*version),
+            Body::ReplaceProgram { delegations, expected_hash, hash } => {
+                self.apply_replace_program(signer, delegations, *expected_hash, *hash)
+            }
             Body::SetQuota(change) => self.apply_quota_change(change),
             Body::Expire(_) => unreachable!("an expiry has no signer"),
         }?;
@@ -384,6 +388,7 @@ impl PendingBlock {
             Body::Extend(extensions) => self.check_batch(effect, extensions.len()),
             Body::Revoke(delegations)
             | Body::Close(delegations)
+            | Body::ReplaceProgram { delegations, .. }
             | Body::Resume { delegations, .. } => self.check_batch(effect, delegations.len()),
             _ => Ok(effect),
         }

@@ -198,8 +198,12 @@ impl PendingBlock {
                 if change == ProgramChange::default() || terms.is_some_and(has_change) {
                     return Ok(assignment);
                 }
+                let remedy = match self.state.get_rules().upgrades_programs {
+                    true if change.fuel_limit.is_none() => "replace that one's program",
+                    _ => "revoke and resume that one",
+                };
                 let reason = format!(
-                    "delegation {} continues it with another program or fuel; revoke and resume that one",
+                    "delegation {} continues it with another program or fuel; {remedy}",
                     assignment.number
                 );
                 return Err(Error::NotResumable { delegation, reason });
@@ -225,7 +229,11 @@ impl PendingBlock {
         Ok(successor)
     }
 
-    fn update_terms(&mut self, number: DelegationNumber, update: impl FnOnce(&mut Terms)) {
+    pub(super) fn update_terms(
+        &mut self,
+        number: DelegationNumber,
+        update: impl FnOnce(&mut Terms),
+    ) {
         let row =
             self.update_delegation(number, ChangedRecords::None, |row| update(&mut row.terms));
         if row.is_active() {
@@ -235,7 +243,7 @@ impl PendingBlock {
     }
 
     /// Checks that the delegation is `signer`'s. Returns `None` while it is active.
-    fn find_owned_end(
+    pub(super) fn find_owned_end(
         &self,
         signer: PrincipalId,
         number: DelegationNumber,
@@ -264,7 +272,7 @@ impl PendingBlock {
     }
 }
 
-fn collect_failures(
+pub(super) fn collect_failures(
     results: impl Iterator<Item = (DelegationNumber, Result<(), Error>)>,
 ) -> Effect {
     let failures = results.filter_map(|(number, result)| Some((number, result.err()?)));

@@ -132,7 +132,9 @@ impl<'a> Exposure<'a> {
             Body::Extend(extensions) => {
                 exposure.delegations.extend(extensions.iter().map(|it| it.0))
             }
-            Body::Resume { delegations, .. } => exposure.delegations.extend(delegations),
+            Body::Resume { delegations, .. } | Body::ReplaceProgram { delegations, .. } => {
+                exposure.delegations.extend(delegations)
+            }
             // Its samples may come from any delegation that its executor has had.
             Body::PublishModel { .. } => return None,
             Body::Revoke(_)
@@ -339,11 +341,12 @@ impl State {
         }
         // An archived delegation's successor may still be playing.
         let latest = self.find_delegation(self.find_latest_number(info.assignment.origin));
-        if info.program_error.is_some()
+        if (info.program_error.is_some() || info.upgrade_error.is_some())
             && (latest.is_some_and(|row| self.is_restricted(row, viewer))
                 || self.hides_abandoned_text(info, viewer))
         {
-            info.program_error = Some("the text is private".to_owned());
+            let texts = info.program_error.iter_mut().chain(&mut info.upgrade_error);
+            texts.for_each(|text| "the text is private".clone_into(text));
         }
         let Some(row) = latest else { return };
         if let Some(keys) = &mut info.keys {

@@ -31,22 +31,22 @@ fn encode_part_key(owner: PrincipalId, hash: ProgramHash, index: u8) -> Vec<u8> 
     [&encode_owner(owner)[..], &hash.0, &[index]].concat()
 }
 
-fn get_user_entry(row: &Delegation) -> Option<[u64; 3]> {
-    Some([row.lineage.owner.0.into(), row.terms.program?.hash.truncate(), row.get_number().0])
+/// During an upgrade, a delegation needs both programs.
+fn iterate_user_entries(row: &Delegation) -> impl Iterator<Item = [u64; 3]> {
+    let hashes = [row.terms.program.map(|program| program.hash), row.terms.upgrade.previous];
+    let to_entry =
+        |hash: ProgramHash| [row.lineage.owner.0.into(), hash.truncate(), row.get_number().0];
+    hashes.into_iter().flatten().map(to_entry)
 }
 
 impl Programs {
     /// Does nothing if the delegation has no program.
     pub fn insert_user(&mut self, row: &Delegation) {
-        if let Some(entry) = get_user_entry(row) {
-            self.program_users.insert_tuple(&entry);
-        }
+        iterate_user_entries(row).for_each(|entry| self.program_users.insert_tuple(&entry));
     }
 
     pub fn remove_user(&mut self, row: &Delegation) {
-        if let Some(entry) = get_user_entry(row) {
-            self.program_users.remove_tuple(&entry);
-        }
+        iterate_user_entries(row).for_each(|entry| self.program_users.remove_tuple(&entry));
     }
 }
 

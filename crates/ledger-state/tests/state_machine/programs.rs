@@ -61,6 +61,13 @@ fn fail_match() -> (Ledger, DelegationNumber, ProgramHash) {
     (ledger, assignment.number, ProgramHash::compute(&corrected))
 }
 
+fn commit_upgrade_result(ledger: &mut Ledger, game: Assignment, number: u32, error: Option<&str>) {
+    let upgrade = Some(UpgradeResult { number, error: error.map(str::to_owned) });
+    let program_status = Some(Box::new(ProgramStatus { upgrade, ..Default::default() }));
+    let checkpoint = Checkpoint { program_status, ..ledger.create_update(game.number, "1", None) };
+    ledger.commit_checkpoint(game.lease, checkpoint).unwrap();
+}
+
 fn resume_with(
     ledger: &mut Ledger,
     number: DelegationNumber,
@@ -161,11 +168,48 @@ fn a_resume_replaces_the_program_and_its_fuel_or_says_why_it_cannot() {
     assert_eq!(resume_with(&mut ledger, number, change), Ok(successor));
     let other = ProgramChange { fuel_limit: Some(1), ..change };
     assert!(matches!(resume_with(&mut ledger, number, other), Err(Error::NotResumable { .. })));
-    ledger.submit(OWNER, Body::RemoveProgram(ProgramHash::compute(MODULE))).unwrap();
+    let removal = Body::RemoveProgram(ProgramHash::compute(MODULE));
+    assert_matches!(ledger.submit(OWNER, removal.clone()), Err(Error::Invalid(_)));
+    commit_upgrade_result(&mut ledger, successor, 1, None);
+    ledger.submit(OWNER, removal).unwrap();
     assert!(matches!(ledger.submit(OWNER, Body::RemoveProgram(corrected)), Err(Error::Invalid(_))));
 
     ledger.register_lease("other");
     let plain = ledger.delegate_keys("plain", &["b"]);
-    ledger.commit_value(plain, "value", Some(Ending::Moved));
+    ledger.expire_lease(plain.lease);
     assert!(matches!(resume_with(&mut ledger, plain.number, change), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_replacement_keeps_both_modules_and_the_locks_until_a_checkpoint_has_its_result() {
+    let (mut ledger, number, new) = fail_match();
+    let (old, game) = (ProgramHash::compute(MODULE), ledger.resume_delegation(number).unwrap());
+    let replace = |ledger: &mut Ledger, signer, expected_hash, hash| {
+        let body = Body::ReplaceProgram { delegations: vec![number], expected_hash, hash };
+        ledger.submit_batch(signer, body).map_err(|error| error.get_code())
+    };
+    let report = |ledger: &mut Ledger, number, error: Option<&str>| {
+        commit_upgrade_result(ledger, game, number, error);
+        ledger.assert_record("a", "1", Some(game.number));
+        let info = ledger.find_info(game.number).unwrap();
+        (info.terms.program.unwrap().hash, info.terms.upgrade.previous, info.upgrade_error)
+    };
+    ledger.submit(OTHER_OWNER, Body::DeployProgram(Bytes::from_static(MODULE))).unwrap();
+    assert_eq!(replace(&mut ledger, OTHER_OWNER, None, old), Err("unauthorized"));
+    assert_eq!(replace(&mut ledger, OWNER, None, ProgramHash([0; 32])), Err("not_found"));
+    assert_eq!(replace(&mut ledger, OWNER, Some(new), new), Err("invalid"));
+    (0..2).for_each(|_| replace(&mut ledger, OWNER, Some(old), new).unwrap());
+    assert_eq!(replace(&mut ledger, OWNER, None, old), Err("overloaded"));
+    for hash in [old, new] {
+        assert_matches!(ledger.submit(OWNER, Body::RemoveProgram(hash)), Err(Error::Invalid(_)));
+    }
+    assert_eq!(report(&mut ledger, 1, Some("trap")), (old, None, Some("trap".to_owned())));
+
+    replace(&mut ledger, OWNER, Some(old), new).unwrap();
+    assert_eq!(report(&mut ledger, 1, Some("trap")), (new, Some(old), None), "a repeated result");
+    assert_eq!(report(&mut ledger, 2, None), (new, None, None));
+    ledger.submit(OWNER, Body::RemoveProgram(old)).unwrap();
+    ledger.commit_value(game, "2", create_finish(""));
+    assert_eq!(replace(&mut ledger, OWNER, None, new), Err("stale_delegation"));
+    ledger.submit(OWNER, Body::RemoveProgram(new)).unwrap();
 }

@@ -40,6 +40,8 @@ pub struct DelegationMachine {
     /// The keys' charge beyond `key_bytes`.
     overhead_bytes: u32,
     key_state: Option<Box<KeyState>>,
+    /// The number and the sequence of the last upgrade of its program in this delegation.
+    last_upgrade: Option<Box<(u32, Sequence)>>,
 }
 
 /// The source of a transaction.
@@ -50,6 +52,8 @@ pub enum Writer {
     Call(SlotPosition),
     /// The timer of the delegation's program.
     Timer,
+    /// The migration of a new program.
+    Upgrade,
 }
 
 impl From<SlotPosition> for Writer {
@@ -62,7 +66,7 @@ impl From<SlotPosition> for Writer {
 /// A writer's transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Submission<'a> {
-    /// Must be the slot's count plus 1, or above the timer's last tick.
+    /// Must be the slot's count plus 1, or above the timer's last tick or the last upgrade.
     pub number: u64,
     pub operations: &'a [u8],
     /// Makes this transaction the last.
@@ -139,6 +143,7 @@ impl DelegationMachine {
             key_bytes: 0,
             overhead_bytes: 0,
             key_state: None,
+            last_upgrade: None,
         };
         if !grant.temporary.is_empty() {
             machine.key_state.get_or_insert_default().temporary = grant.temporary.clone();
@@ -163,6 +168,11 @@ impl DelegationMachine {
     #[inline]
     pub fn get_last_tick(&self) -> u64 {
         self.last_tick
+    }
+
+    /// Returns the number and the sequence of the last upgrade in this delegation.
+    pub fn get_last_upgrade(&self) -> Option<(u32, Sequence)> {
+        self.last_upgrade.as_deref().copied()
     }
 
     #[inline]
@@ -220,6 +230,9 @@ impl DelegationMachine {
                 self.get_slots()[usize::from(slot)].get_count() + 1
             }
             Writer::Timer => number.max(self.last_tick + 1),
+            Writer::Upgrade => {
+                number.max(self.get_last_upgrade().map_or(0, |(last, _)| u64::from(last)) + 1)
+            }
         };
         if number != expected {
             Err(Error::OutOfOrder { expected })
@@ -264,6 +277,7 @@ impl DelegationMachine {
                 Origin::Slot { slot: self.get_slots()[usize::from(slot)].get_index(), number }
             }
             Writer::Timer => Origin::Timer { tick: number },
+            Writer::Upgrade => Origin::Upgrade { number: number as u32 },
         };
         let entry = TransactionEntry { sequence: self.sequence, origin, writes, result, credits };
         Ok(Applied { entry, write_count })
@@ -324,6 +338,10 @@ impl DelegationMachine {
             Writer::Timer => {
                 self.last_tick = number;
                 Origin::Timer { tick: number }
+            }
+            Writer::Upgrade => {
+                self.last_upgrade = Some(Box::new((number as u32, self.sequence)));
+                Origin::Upgrade { number: number as u32 }
             }
         }
     }
@@ -391,6 +409,7 @@ impl DelegationMachine {
                         (self.find_slot(slot).map(Writer::Slot), number)
                     }
                     Origin::Timer { tick } => (Some(Writer::Timer), tick),
+                    Origin::Upgrade { number } => (Some(Writer::Upgrade), number.into()),
                 };
                 let writer = writer.filter(|_| sequence == self.sequence + 1);
                 let writer = writer.ok_or_else(|| create_error(self))?;

@@ -24,6 +24,7 @@ pub enum TransactionKind {
     RetireNames,
     DeployProgram,
     RemoveProgram,
+    ReplaceProgram,
     WithdrawRevoke,
 }
 
@@ -54,6 +55,7 @@ impl TransactionKind {
             Self::RetireNames => "retire_names",
             Self::DeployProgram => "deploy_program",
             Self::RemoveProgram => "remove_program",
+            Self::ReplaceProgram => "replace_program",
         }
     }
 }

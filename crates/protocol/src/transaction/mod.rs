@@ -116,6 +116,13 @@ pub enum Body {
     WithdrawRevokes(crate::RevokeWithdrawal),
     /// Makes this the active version from the next block on. It must follow the active one.
     FinalizeUpgrade(crate::ClusterVersion),
+    /// Starts the upgrade to `hash` of the latest delegation with each one's name.
+    ReplaceProgram {
+        delegations: Vec<DelegationNumber>,
+        /// If present, a delegation fails unless it has this program, or `hash` already.
+        expected_hash: Option<ProgramHash>,
+        hash: ProgramHash,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -284,6 +291,7 @@ impl Body {
             Self::ReportUnreachable(_) => TransactionKind::ReportUnreachable,
             Self::DeployProgram(_) => TransactionKind::DeployProgram,
             Self::RemoveProgram(_) => TransactionKind::RemoveProgram,
+            Self::ReplaceProgram { .. } => TransactionKind::ReplaceProgram,
             Self::RetireNames { .. } => TransactionKind::RetireNames,
             Self::Resume { .. } => TransactionKind::Resume,
             Self::Close(_) => TransactionKind::Close,
@@ -321,6 +329,7 @@ impl Body {
             | Self::ReportUnreachable(UnreachableReport::Delegations(delegations))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })
             | Self::Resume { delegations, .. }
+            | Self::ReplaceProgram { delegations, .. }
             | Self::Expire(Expiry::Reassign(delegations))
             | Self::Close(delegations) => delegations.len(),
             Self::Commit(Commit { checkpoints, .. }) => {

@@ -64,6 +64,12 @@ pub enum StreamRecord<'a> {
     },
     /// The marker after a switch. The old primary keeps the state up to here as its replica.
     End,
+    /// Replaces the programs that the standby keeps compiled for the member.
+    Programs {
+        member: MemberIndex,
+        #[serde(with = "serde_bytes")]
+        encoding: &'a [u8],
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +114,8 @@ pub struct StreamAcknowledgement {
     pub requests_detach: bool,
     /// A candidate is not attached until it could serve every member.
     pub is_ready: bool,
+    /// No program of a member is still being compiled. Unlike `is_ready`, it has no timeout.
+    pub has_programs: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

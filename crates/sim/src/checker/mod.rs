@@ -122,6 +122,7 @@ impl Checker {
             infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_delegations(now, counters);
             self.check_placement(counters);
+            self.check_programs(counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             leases::count_timed_expiries(&previous_state, &transactions, counters);
             self.model.check_block(&previous_state, (&block, &transactions), counters);

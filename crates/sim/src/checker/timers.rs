@@ -9,7 +9,7 @@ use leasehold_protocol::{
 };
 
 use super::Checker;
-use crate::program::{TIMER_KEY_PREFIX, TimerRecord, get_timer_key};
+use crate::program::{TIMER_KEY_PREFIX, TimerRecord, get_module_id, get_timer_key};
 
 /// By the key of each timer's record, its committed value, and the height of its last tick.
 #[derive(Default)]
@@ -26,9 +26,12 @@ impl TimerHistory {
                 record.period_sum == record.last_tick,
                 "timers: a tick of {key} is repeated or lost without notice: {record:?}"
             );
-            if self.0.get(&key).is_none_or(|(old, _)| old.last_tick != record.last_tick) {
-                self.0.insert(key, (record, block.height));
-            }
+            assert!(
+                record.misfit_count == 0,
+                "upgrades: {key} has had a migration twice, or a call without one: {record:?}"
+            );
+            let old = self.0.get(&key).filter(|(old, _)| old.last_tick == record.last_tick);
+            self.0.insert(key, (record, old.map_or(block.height, |&(_, height)| height)));
         }
     }
 
@@ -38,6 +41,29 @@ impl TimerHistory {
 }
 
 impl Checker {
+    /// The ledger must name the program whose migration the committed records have.
+    pub(super) fn check_programs(&self, counters: &mut crate::context::Counters) {
+        for &number in self.list_active_delegations() {
+            let info = self.find_delegation(number).expect("the delegation is active");
+            let Some(hash) = info.terms.get_committed_program() else { continue };
+            let (record, _) = self.timers.find_timer(&info.name).expect("a match has a timer");
+            assert!(
+                record.module_id == get_module_id(hash),
+                "upgrades: delegation {number} has {:?}, but its records have {record:?}",
+                info.terms
+            );
+            let counter = match (info.terms.upgrade.previous, &info.upgrade_error) {
+                (Some(_), _) if info.assignment.start_height == self.get_height() => {
+                    "upgrade.inherited"
+                }
+                (None, Some(_)) => "upgrade.failed",
+                (None, None) if info.terms.upgrade.number > 0 => "upgrade.committed",
+                _ => continue,
+            };
+            *counters.entry(counter).or_default() += 1;
+        }
+    }
+
     /// No shortage on a host or on the ledger may end a match.
     pub(super) fn check_end_cause(&self, info: &DelegationInfo) {
         let Some(end) = &info.end else { return };

@@ -12,7 +12,7 @@ use crate::checker::{Transfer, TransferId};
 use crate::cluster::draw_element;
 use crate::context::Context;
 use crate::genesis::get_principal_id;
-use crate::program::{MODULES, TimerRecord, encode_call};
+use crate::program::{MODULES, TimerRecord, encode_call, get_module_id};
 
 /// Returns a call that moves money between two of `accounts`, or `None` if `marks_key` is full.
 pub fn draw_call(
@@ -68,6 +68,20 @@ impl Workload {
         }
     }
 
+    /// Switches an active or resumable match to a module, which may be being removed.
+    pub(super) fn replace_program(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        number: DelegationNumber,
+    ) {
+        if let Some(&hash) = self.list_programs(context).choose(&mut context.rng) {
+            let body =
+                Body::ReplaceProgram { delegations: vec![number], expected_hash: None, hash };
+            self.submit_body(context, now, body, Request::Control);
+        }
+    }
+
     /// Returns the program of a new match, if it gets one, and the first value of its timer's record.
     pub(super) fn draw_program(
         &self,
@@ -80,6 +94,8 @@ impl Workload {
         let record = TimerRecord {
             first_trap: if rng.random_ratio(1, 8) { rng.random_range(1..60) } else { 0 },
             growth_bytes: draw_element(rng, &[0, 40, 400]),
+            module_id: get_module_id(hash),
+            trapping_id: rng.random_range(0..2 * MODULES.len() as u64),
             ..TimerRecord::default()
         };
         rng.random_bool(context.cluster.program_probability)

@@ -168,6 +168,18 @@ impl Channels {
         }
     }
 
+    /// Has the delegation's standby compile the programs of its terms.
+    pub fn replicate_programs(&mut self, delegation: &Delegation) {
+        if let Some(GateMember { gate, member }) = delegation.gate_member {
+            let gate = &mut self.gates[gate.into()];
+            let encoding = &leasehold_protocol::wire::encode_value(&delegation.list_programs());
+            gate.append_record(member, &StreamRecord::Programs { member, encoding });
+            if delegation.terms.upgrade.previous.is_some() {
+                gate.await_compilation();
+            }
+        }
+    }
+
     /// Whether the delegation's standby receives less than its group writes.
     #[inline(always)]
     pub fn is_congested(&self, delegation: &Delegation) -> bool {

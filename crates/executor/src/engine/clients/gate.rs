@@ -120,6 +120,20 @@ impl Gate {
         }
     }
 
+    /// Follows a record with a new program.
+    pub fn await_compilation(&mut self) {
+        self.streams
+            .iter_mut()
+            .for_each(|stream| stream.compiling_position = Some(stream.get_position()));
+    }
+
+    /// Whether an executor that the ledger could promote may lack a program.
+    pub fn is_compiling(&self) -> bool {
+        let mut required =
+            self.streams.iter().filter(|stream| stream.get_confirmed_batch().is_some());
+        required.any(|stream| stream.compiling_position.is_some())
+    }
+
     pub fn is_copied(&self, member: MemberIndex) -> bool {
         self.streams.iter().any(|stream| member < stream.copied_count)
     }

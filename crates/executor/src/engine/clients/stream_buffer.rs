@@ -19,6 +19,8 @@ pub(in crate::engine) struct StreamBuffer {
     pub id: StreamId,
     /// The receiver has the state of the members below this index, so it needs their entries.
     pub copied_count: MemberIndex,
+    /// The end of the last record with a new program, until the receiver has compiled all.
+    pub compiling_position: Option<u64>,
     /// Once false, the stream takes no record, so it confirms no further batch.
     is_open: bool,
     /// The bytes before `taken_length` were sent.
@@ -38,6 +40,7 @@ impl StreamBuffer {
         Self {
             id,
             copied_count: 0,
+            compiling_position: None,
             is_open: true,
             output: Vec::new(),
             taken_length: 0,

@@ -1,7 +1,8 @@
 //! Runs the programs of delegations, which are called *matches* here.
 //!
 //! A call or a tick only produces a transaction, which then takes the path of any other. So the
-//! log, checkpoints and standbys know nothing of programs but their timers and their last error.
+//! log, checkpoints and standbys know nothing of programs but their timers, their upgrades and
+//! their last error.
 
 mod calls;
 mod compilation;
@@ -11,6 +12,7 @@ mod modules;
 mod shares;
 mod timer_queue;
 mod timers;
+mod upgrades;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,6 +31,7 @@ use self::modules::ModuleState;
 pub(super) use self::modules::{Module, Modules, PendingModules, Readiness};
 use self::shares::{Bucket, Shares};
 pub(super) use self::timers::TickContext;
+use self::upgrades::PendingUpgrade;
 use super::Counters;
 use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Incarnation};
@@ -42,7 +45,9 @@ const MAX_CHECKPOINT_PERIOD: Duration = Duration::from_millis(10);
 struct Match {
     incarnation: Incarnation,
     number: DelegationNumber,
+    /// The program that wrote the applied state.
     module: Rc<Module>,
+    upgrade: Option<Box<PendingUpgrade>>,
     share: usize,
     public_seed: Option<u64>,
     fuel_limit: u32,
@@ -93,10 +98,15 @@ impl Programs {
         self.shares.table[share].match_count += 1;
         self.time_limited_count += usize::from(program.fuel_limit > MAX_UNTIMED_FUEL);
         self.matches.resize_with(self.matches.len().max(index + 1), || None);
+        let (module, upgrade) = self.acquire_modules(delegation, None);
+        if upgrade.is_some() {
+            self.shares.table[share].upgrades.push(Time::ZERO, incarnation);
+        }
         self.matches[index] = Some(Match {
             incarnation,
             number: assignment.number,
-            module: self.modules.acquire_module((owner, program.into())),
+            module,
+            upgrade,
             share,
             public_seed: program.random_seed,
             fuel_limit: program.fuel_limit,
@@ -171,7 +181,8 @@ impl Programs {
     ) -> Result<(), Error> {
         self.output.fuel = 0;
         let state = self.matches[index].as_ref().expect("the caller found the match");
-        let ModuleState::Ready(program) = &mut *state.module.borrow_state() else {
+        let mut module_state = state.select_module(cause).map(|module| module.borrow_state());
+        let Some(ModuleState::Ready(program)) = module_state.as_deref_mut() else {
             return Err(Error::Unavailable("the executor is compiling the program".to_owned()));
         };
         let (machine, output) = (&delegation.machine, &mut self.output);
@@ -195,7 +206,9 @@ impl Programs {
         counters.program_fuel += output.fuel;
         if matches!(result, Err(Error::ProgramTrapped(_))) {
             counters.program_traps += 1;
-            self.faults.borrow_counts(state.module.get_hash(), now).traps += 1;
+            self.faults
+                .borrow_counts(state.select_module(cause).unwrap_or(&state.module).get_hash(), now)
+                .traps += 1;
         }
         let failure =
             result.as_ref().err().filter(|error| !matches!(error, Error::ProgramRejected(_)));

@@ -173,6 +173,14 @@ impl Modules {
         module
     }
 
+    pub fn acquire_programs(
+        &mut self,
+        owner: leasehold_protocol::PrincipalId,
+        programs: [Option<CodeKey>; 2],
+    ) -> [Option<Rc<Module>>; 2] {
+        programs.map(|code| Some(self.acquire_module((owner, code?))))
+    }
+
     fn find_module(&self, key: ModuleKey) -> Option<Rc<Module>> {
         self.table.get(&key)?.upgrade()
     }

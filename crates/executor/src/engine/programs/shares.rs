@@ -54,6 +54,10 @@ pub(super) struct Share {
     pub match_count: usize,
     /// An entry whose delegation has ended is dropped when it is due, or by `Programs::remove_match`.
     pub timers: TimerQueue<Incarnation>,
+    /// The matches with a `PendingUpgrade`.
+    pub upgrades: TimerQueue<Incarnation>,
+    /// From then on, an upgrade runs although ticks are due.
+    pub forced_upgrade_at: Time,
     pub bucket: Bucket,
     /// Until then, the owner's calls are expected to be slow.
     pub slow_until: Time,
@@ -76,11 +80,22 @@ impl Share {
         }
     }
 
-    /// Returns when the owner's next tick may run.
+    /// Returns when the owner's next tick or upgrade may run.
     #[inline]
     pub fn get_deadline(&self) -> Time {
+        self.get_queue_deadline(&self.timers).min(self.get_queue_deadline(&self.upgrades))
+    }
+
+    /// `queue` is `timers` or `upgrades`.
+    #[inline]
+    pub fn get_queue_deadline(&self, queue: &TimerQueue<Incarnation>) -> Time {
         let start = self.resume_at.max(self.bucket.0 - TICK_BURST);
-        self.timers.get_deadline().map_or(Time::MAX, |due| due.max(start))
+        queue.get_deadline().map_or(Time::MAX, |due| due.max(start))
+    }
+
+    #[inline]
+    pub fn get_tick_deadline(&self) -> Time {
+        self.get_queue_deadline(&self.timers)
     }
 
     /// Logs a line about the call at `sequence`, within the owner's rate limit.
@@ -130,6 +145,8 @@ impl Shares {
                 owner,
                 match_count: 0,
                 timers: TimerQueue::default(),
+                upgrades: TimerQueue::default(),
+                forced_upgrade_at: Time::ZERO,
                 bucket: Bucket::default(),
                 slow_until: Time::ZERO,
                 long_until: Time::ZERO,

@@ -26,11 +26,11 @@ const MIN_SLICE: Duration = Duration::from_micros(200);
 const MAX_SLICE: Duration = Duration::from_micros(600);
 const LATENESS_PER_SLICE: u32 = 16;
 /// What a timer counts toward a slice besides its call, and what each subscriber does.
-const TIMER_COST: Duration = Duration::from_nanos(250);
+pub(super) const TIMER_COST: Duration = Duration::from_nanos(250);
 const SUBSCRIBER_COST: Duration = Duration::from_nanos(250);
 const PREFETCHED_TIMERS: usize = TimerQueue::<Incarnation>::LOOKAHEAD;
 /// For a match whose program is being compiled, or whose standby is behind.
-const POLL_PERIOD: Duration = Duration::from_millis(20);
+pub(super) const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// All matches of an executor can be suspended at once, for seconds.
 const SUSPENDED_POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
@@ -51,11 +51,11 @@ impl Programs {
     pub fn run_ticks(&mut self, context: &mut TickContext<'_>) {
         self.shares.update_rates(context.now);
         let Some(share) = self.shares.find_due(context.now) else { return };
-        let lateness = context.now - self.shares.table[share].get_deadline();
+        let lateness = context.now - self.shares.table[share].get_tick_deadline();
         let slice = (lateness / LATENESS_PER_SLICE).clamp(MIN_SLICE, MAX_SLICE);
         let (mut work, mut timer_count) = (Duration::ZERO, 0);
         while work < slice
-            && self.shares.table[share].get_deadline() <= context.now
+            && self.shares.table[share].get_tick_deadline() <= context.now
             && let Some(incarnation) = self.shares.table[share].timers.pop()
         {
             work += TIMER_COST;
@@ -70,6 +70,7 @@ impl Programs {
                 self.shares.table[share].timers.push(due, incarnation);
             }
         }
+        self.run_upgrades(context, share, slice.saturating_sub(work));
         context.channels.close_slow_consumers(context.delegations);
     }
 
@@ -109,6 +110,9 @@ impl Programs {
         }
         let state = (self.matches[index].as_ref())
             .filter(|_| context.delegations[index].machine.get_ending().is_none())?;
+        if state.awaits_upgrade() {
+            return Some(now + POLL_PERIOD);
+        }
         match &*state.module.borrow_state() {
             ModuleState::Ready(_) => {}
             ModuleState::Loading { .. } | ModuleState::Compiling { .. } => {
@@ -119,11 +123,8 @@ impl Programs {
                 fail_match(context.delegations, index, error, faults);
                 return None;
             }
-            // The ledger starts a successor on another executor, or leaves the match resumable.
             ModuleState::Unavailable(reason) => {
-                let message = format!("{HOST_FAILURE_PREFIX}{reason}");
-                context.delegations.set_program_error(index, &message, now);
-                context.delegations.schedule.raise_urgency(index, Urgency::Moved);
+                move_match(context.delegations, index, reason, now);
                 return None;
             }
         }
@@ -147,12 +148,13 @@ impl Programs {
         let (share, start) = (state.share, self.host.start_call());
         let result = self
             .run_call((index, &context.delegations[index]), cause, context.counters, now)
-            .and_then(|()| self.apply_tick(context, index, number));
+            .and_then(|()| self.apply_output(context, index, Writer::Timer, number));
         context.channels.replicate_timer(&context.delegations[index], now);
         *work += self.charge_call(share, start, now)
             + SUBSCRIBER_COST * context.delegations[index].subscribers.len() as u32;
         match result {
             Ok(()) => {
+                context.counters.applied_ticks += 1;
                 self.matches[index].as_mut()?.fault_count = 0;
                 context.delegations[index].program_error = None;
             }
@@ -187,26 +189,35 @@ impl Programs {
         }
     }
 
-    fn apply_tick(
+    /// Applies the transaction of the last call, which no client has made.
+    #[inline(always)]
+    pub(super) fn apply_output(
         &self,
         TickContext { now, delegations, channels, transition, counters }: &mut TickContext<'_>,
         index: DelegationIndex,
+        source: Writer,
         number: u64,
     ) -> Result<(), Error> {
         let mut writer = delegations.borrow_for_writing(index);
-        let Applied { entry, write_count } = writer.apply_transaction(
-            transition,
-            Writer::Timer,
-            &self.get_submission(number),
-            *now,
-        )?;
+        let Applied { entry, write_count } =
+            writer.apply_transaction(transition, source, &self.get_submission(number), *now)?;
         channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
         channels.publish_update(writer.delegation, &entry);
-        counters.applied_ticks += 1;
         counters.applied_transactions += 1;
         counters.applied_updates += write_count as u64;
         Ok(())
     }
+}
+
+/// The ledger starts a successor on another executor, or leaves the match resumable.
+pub(super) fn move_match(
+    delegations: &mut Delegations,
+    index: DelegationIndex,
+    reason: &str,
+    now: Time,
+) {
+    delegations.set_program_error(index, &format!("{HOST_FAILURE_PREFIX}{reason}"), now);
+    delegations.schedule.raise_urgency(index, Urgency::Moved);
 }
 
 /// Hands the records back as the last successful transaction left them, for the owner to resume.

@@ -126,6 +126,7 @@ impl Receiver {
             position: self.replica.position,
             requests_detach: is_unavailable || readiness == Readiness::Unavailable,
             is_ready: readiness == Readiness::Ready || context.now >= self.ready_at,
+            has_programs: readiness != Readiness::Compiling,
         };
         self.send_status(context, StreamStatus::Acknowledged(acknowledgement));
     }

@@ -29,14 +29,14 @@ pub(in crate::engine) struct ReplicaMember {
     pub state: MemberState,
     /// On this executor's clock.
     pub timer: Option<Timer>,
-    pub module: Option<Rc<Module>>,
+    pub modules: [Option<Rc<Module>>; 2],
 }
 
 impl ReplicaMember {
     pub fn new(state: MemberState, modules: &mut Modules, now: Time) -> Self {
         let timer = state.timer.map(|position| Timer::from_position(position, now));
-        let module = state.program.map(|code| modules.acquire_module((state.owner, code)));
-        Self { state, timer, module }
+        let modules = modules.acquire_programs(state.owner, state.programs);
+        Self { state, timer, modules }
     }
 
     fn get_value_bytes(&self) -> u64 {
@@ -162,6 +162,17 @@ impl Replica {
             StreamRecord::Insert { member, state } => {
                 self.insert_member(member, ReplicaMember::new(decode_value(state)?, modules, now))?;
             }
+            StreamRecord::Programs { member, encoding } => {
+                let member = find_member(&mut self.members, member)?;
+                member.state.programs = decode_value(encoding)?;
+                member.modules =
+                    modules.acquire_programs(member.state.owner, member.state.programs);
+                member
+                    .modules
+                    .iter()
+                    .flatten()
+                    .for_each(|module| self.pending_modules.add_module(module));
+            }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
             StreamRecord::Heartbeat(heartbeat) => self.heartbeat = heartbeat,
             StreamRecord::Empty => {}
@@ -174,7 +185,7 @@ impl Replica {
     }
 
     pub fn insert_member(&mut self, member: MemberIndex, new: ReplicaMember) -> Result<(), Error> {
-        new.module.iter().for_each(|module| self.pending_modules.add_module(module));
+        new.modules.iter().flatten().for_each(|module| self.pending_modules.add_module(module));
         self.replace_member(member, Some(new))
     }
 

@@ -163,7 +163,7 @@ impl Stream {
     pub fn handle_acknowledgement(
         &mut self,
         gate: Option<&mut Gate>,
-        StreamAcknowledgement { position, requests_detach, is_ready }: StreamAcknowledgement,
+        StreamAcknowledgement { position, requests_detach, is_ready, has_programs }: StreamAcknowledgement,
         now: Time,
     ) {
         if self.is_closed {
@@ -187,6 +187,7 @@ impl Stream {
         }
         let Some(buffer) = gate.find_stream(self.id) else { return };
         buffer.acknowledge_position(position);
+        buffer.compiling_position.take_if(|end| has_programs && *end <= position);
         self.meter.record_acknowledgement(buffer.get_acknowledged());
         self.coalescer.record_acknowledgement(buffer.get_acknowledged(), now);
         match self.phase {

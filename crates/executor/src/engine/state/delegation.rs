@@ -6,7 +6,8 @@ use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
-    Assignment, Ending, Height, PrincipalId, ProgramStatus, SlotIndex, Terms, Time,
+    Assignment, Ending, Height, PrincipalId, ProgramStatus, ProgramTerms, SlotIndex, Terms, Time,
+    UpgradeResult,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,14 +24,17 @@ const SNAPSHOT_BYTES: usize = 512;
 /// A record's version and position on the ledger.
 const RECORD_HEADER_BYTES: usize = 16;
 
+/// The program of a delegation's terms, and during an upgrade the previous one.
+pub(in crate::engine) type ProgramKeys = [Option<CodeKey>; 2];
+
 /// What a standby keeps of a delegation. The ledger tells it the rest at a promotion.
 #[derive(Serialize, Deserialize)]
 pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     pub machine: Machine,
     pub assignment: Assignment,
     pub owner: PrincipalId,
-    /// The standby compiles it ahead of a promotion.
-    pub program: Option<CodeKey>,
+    /// The standby compiles them ahead of a promotion.
+    pub programs: ProgramKeys,
     pub timer: Option<TimerPosition>,
 }
 
@@ -53,6 +57,8 @@ pub(in crate::engine) struct Delegation {
     pub timer: Option<Timer>,
     /// Why its program's ticks are not applied. Each checkpoint reports it.
     pub program_error: Option<Box<str>>,
+    /// Each checkpoint reports it, until the terms show that the ledger has it.
+    pub failed_upgrade: Option<Box<UpgradeResult>>,
     /// Its size when it started here.
     pub granted_bytes: u32,
     /// It started from this executor's replica.
@@ -94,6 +100,7 @@ impl Delegation {
             terms,
             timer,
             program_error: None,
+            failed_upgrade: None,
             granted_bytes: value_bytes,
             is_promoted: false,
             is_suspended: false,
@@ -111,21 +118,33 @@ impl Delegation {
             machine: &self.machine,
             assignment: self.assignment,
             owner: self.owner,
-            program: self.terms.program.map(CodeKey::from),
+            programs: self.list_programs(),
             timer: self.timer.map(|timer| timer.to_position(now)),
         }
     }
 
     pub fn into_member_state(mut self, now: Time) -> MemberState {
-        let MemberState { assignment, owner, program, timer, .. } = self.to_member_state(now);
+        let MemberState { assignment, owner, programs, timer, .. } = self.to_member_state(now);
         self.machine.resume_applying();
-        MemberState { machine: self.machine, assignment, owner, program, timer }
+        MemberState { machine: self.machine, assignment, owner, programs, timer }
+    }
+
+    pub fn list_programs(&self) -> ProgramKeys {
+        let Terms { program, upgrade, .. } = self.terms;
+        let previous =
+            program.zip(upgrade.previous).map(|(terms, hash)| ProgramTerms { hash, ..terms });
+        [program, previous].map(|terms| terms.map(CodeKey::from))
     }
 
     pub fn to_program_status(&self, clock: LedgerClock) -> Option<Box<ProgramStatus>> {
+        // A success follows from the log alone, so that no checkpoint has the migration without it.
+        let success = (self.machine.get_last_upgrade())
+            .filter(|&(_, sequence)| sequence > self.committed.get_sequence())
+            .map(|(number, _)| UpgradeResult { number, error: None });
         let status = ProgramStatus {
             next_tick_ms: self.timer.and_then(|timer| timer.to_ledger_ms(clock)),
             error: self.program_error.as_deref().map(str::to_owned),
+            upgrade: success.or_else(|| self.failed_upgrade.as_deref().cloned()),
         };
         (status != ProgramStatus::default()).then(|| Box::new(status))
     }

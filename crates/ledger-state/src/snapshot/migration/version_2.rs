@@ -210,6 +210,7 @@ pub struct Terms {
 impl From<Terms> for protocol::Terms {
     fn from(old: Terms) -> Self {
         Self {
+            upgrade: Default::default(),
             end_height: old.end_height,
             checkpoint_interval_ms: old.checkpoint_interval_ms,
             weight: old.weight,
@@ -317,6 +318,7 @@ impl Delegation {
             sequence: self.sequence,
             last_tick: self.last_tick,
             program_status: None,
+            upgrade_error: None,
             public: Default::default(),
             committed_height: self.committed_height,
             slots: self.slots,
@@ -373,6 +375,7 @@ impl From<DelegationInfo> for protocol::DelegationInfo {
             is_reserved: old.is_reserved,
             region: None,
             program_error: None,
+            upgrade_error: None,
         }
     }
 }

@@ -327,6 +327,9 @@ impl Workload {
                     self.provoke_decline(context, now, (id, number));
                 }
                 910..925 if is_owner => self.resume_with_other_program(context, now, number),
+                925..950 if is_owner && self.handles[&id].target.has_program => {
+                    self.replace_program(context, now, number);
+                }
                 666 if is_owner => {
                     let body = Body::CloseSlots { delegation: number, slots: 0b100 };
                     self.submit_body(context, now, body, Request::Control);
