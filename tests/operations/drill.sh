@@ -87,14 +87,14 @@ check_monitoring
 cp -a deployment/profiles first-profiles
 # The load cannot restart to read another ca.pem, so it starts after the first of the three steps.
 follow_section "Replace the certificate authority"
-follow_section "Restart or upgrade every node"
+follow_section "Restart every node"
 cp -a deployment/profiles second-profiles
 
 start_load
 follow_section "Prepare a host for maintenance"
 for _ in 2 3; do
     follow_section "Replace the certificate authority"
-    follow_section "Restart or upgrade every node"
+    follow_section "Restart every node"
 done
 expect_failure UnknownIssuer leasehold backup refused --profile first-profiles/admin/profile.toml
 leasehold transfer-leadership --to ledger-3

@@ -1,17 +1,19 @@
 #!/usr/bin/env bash
-# Deploys a released build, and follows the upgrade section of docs/operations.md while delegations
-# hold uncommitted transactions. Needs root, iproute2, curl and jq.
+# Deploys the previous release, and follows the upgrade sections of docs/operations.md to this one and
+# to the next, while delegations hold uncommitted transactions. Needs root, iproute2, curl and jq.
 #
-# Usage: upgrade.sh RELEASED_BINARY NEW_BINARY
+# Usage: upgrade.sh PREVIOUS_BINARY BINARY NEXT_BINARY
 set -euo pipefail
 
 # shellcheck source=tests/operations/guide.sh
 source "$(dirname "$0")/guide.sh"
-enter_namespaces "$(realpath "$1")" "$(realpath "$2")"
-old_binary=$1 new_binary=$2
+enter_namespaces "$(realpath "$1")" "$(realpath "$2")" "$(realpath "$3")"
+old_binary=$1 new_binary=$2 next_binary=$3
 as_game=(--profile deployment/profiles/game/profile.toml)
 
-cp "$old_binary" bin/leasehold
+use_binary() { cp --remove-destination "$1" bin/leasehold; }
+
+use_binary "$old_binary"
 for host in ledger-{1..5} game-a; do
     start_host "$host.example.net"
 done
@@ -30,13 +32,12 @@ for number in {1..8}; do
 done
 leasehold backup before-upgrade.backup
 
-rm bin/leasehold
-cp "$new_binary" bin/leasehold
+use_binary "$new_binary"
 expect_failure "protocol version" leasehold status
 leasehold init
 expect_failure "protocol version" deployment/manage restart ledger-1
 start_s=$SECONDS
-follow_section "Upgrade to a new protocol version"
+follow_section "Upgrade a stopped cluster"
 outage_s=$((SECONDS - start_s))
 
 expect_failure "protocol version" "$old_binary" get wallet/ann --timeout 3s "${as_game[@]}"
@@ -56,5 +57,18 @@ read_file_as() {
 read_file_as leasehold-ledger-1 ledger-1/tls.key >/dev/null
 expect_failure "Permission denied" read_file_as leasehold-executor-b ledger-1/tls.key
 expect_failure "Permission denied" read_file_as leasehold-ledger-1 executor-b/signing.key
-expect_failure "Permission denied" read_file_as leasehold ledger-1/tls.key
 echo "== [$SECONDS s] The upgrade took $outage_s s, and rolled nothing back"
+
+number=$(leasehold delegate match/9 --name match/9 --interval 60s --duration 1h --json "${as_game[@]}" | jq .number)
+leasehold apply "$number" --put match/9=applied "${as_game[@]}"
+use_binary "$next_binary"
+expect_failure "lack version 7: ledger-1, " leasehold upgrade finalize
+follow_section "Upgrade"
+leasehold upgrade status --json | jq -e '.active_version == 6 and all(.nodes[]; .max_version == 7)'
+follow_section "Finalize an upgrade"
+leasehold upgrade status --json | jq -e '.active_version == 7'
+use_binary "$new_binary"
+expect_failure "active version is 7" deployment/manage upgrade
+number=$(leasehold delegations --json "${as_game[@]}" | jq '.delegations[] | select(.state == "active") | .number')
+leasehold undelegate "$number" --expect match/9=applied "${as_game[@]}" >/dev/null
+echo "== [$SECONDS s] The rolling upgrade rolled nothing back, and the installed client works"

@@ -19,15 +19,24 @@ mod signals;
 mod supervisor;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "{} (cluster {})",
+        env!("CARGO_PKG_VERSION"),
+        leasehold_protocol::VersionRange::SUPPORTED
+    )
+});
+
 /// Updates a slow ledger's records in milliseconds, under time-limited delegations.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = VERSION.as_str())]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -63,6 +63,15 @@ groups:
         annotations:
           summary: "{{ $labels.principal }} uses over 80% of its quota, at which its growth is refused."
 
+      - alert: LeaseholdUpgradeUnfinished
+        expr: >-
+          max by (job) (max_over_time(leasehold_ledger_max_node_version[5m]))
+          > max by (job) (max_over_time(leasehold_ledger_active_version[5m]))
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has been mixed or unfinalized for a day. See `leasehold upgrade status`.
+
       - alert: LeaseholdDelegationsReverted
         expr: max by (job, reason) (increase(leasehold_ledger_reverts_total[5m])) > 0
         labels: { severity: warning }

@@ -144,3 +144,13 @@ tests:
       - { series: 'leasehold_ledger_has_leader{job="leasehold", instance="e", kind="voter"}', values: 1x60 }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[210s])', eval_time: 5m, exp_samples: [] }
+
+  # An upgrade starts at 1h, the node misses a scrape at 2h, and the finalization is at 26h.
+  - interval: 2m
+    input_series:
+      - { series: 'leasehold_ledger_max_node_version{job="leasehold", instance="a"}', values: 6x29 7x29 stale 7x800 }
+      - { series: 'leasehold_ledger_active_version{job="leasehold", instance="a"}', values: 6x59 stale 6x718 7x81 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="LeaseholdUpgradeUnfinished", alertstate="firing"})', eval_time: 24h50m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="LeaseholdUpgradeUnfinished", alertstate="firing"})', eval_time: 25h10m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: 'count(ALERTS{alertname="LeaseholdUpgradeUnfinished", alertstate="firing"})', eval_time: 26h10m, exp_samples: [] }

@@ -1,6 +1,6 @@
 #!/bin/sh
 # shellcheck disable=SC2029 # Names are meant to expand on this side of ssh.
-# Installs, waits for, restarts, stops and removes nodes. `leasehold init` rewrites this file.
+# Installs, waits for, restarts, upgrades, stops and removes nodes. `leasehold init` rewrites this file.
 # Needs `ssh root@HOST`, and systemd on each host.
 set -eu
 
@@ -225,6 +225,16 @@ restart_node() {
     echo "restarted $name"
 }
 
+show_versions() {
+    leasehold upgrade status --profile "$deployment/profiles/reader/profile.toml" "$@"
+}
+
+# Stops nothing if this machine's `leasehold` lacks the cluster's active version.
+upgrade_node() {
+    show_versions --require-supported >/dev/null
+    restart_node
+}
+
 # Whether a process of the node answers HTTP.
 is_running() {
     while read -r url; do
@@ -281,15 +291,23 @@ order_for_stop() {
     for name; do ! is_ledger_node "$name" || echo "$name"; done
 }
 
+# Prints the replicas, the voters and the executor hosts, so that a faulty release harms least.
+order_for_upgrade() {
+    for name; do case $name in replica-*) echo "$name" ;; esac done
+    for name; do case $name in replica-*) ;; *) ! is_ledger_node "$name" || echo "$name" ;; esac done
+    for name; do is_ledger_node "$name" || echo "$name"; done
+}
+
 case ${1-} in
 install) action=try_install_node ;;
 wait) action=wait_for_node ;;
 restart) action=restart_node ;;
+upgrade) action=upgrade_node ;;
 stop) action=stop_node ;;
 kill) action=kill_node ;;
 copy-certificate) action=copy_certificate ;;
 remove) action=remove_node ;;
-*) echo "usage: $0 install|wait|restart|stop|kill|copy-certificate|remove NODE..." >&2 && exit 2 ;;
+*) echo "usage: $0 install|wait|restart|upgrade|stop|kill|copy-certificate|remove NODE..." >&2 && exit 2 ;;
 esac
 shift
 deployment=$(dirname "$0")
@@ -302,10 +320,16 @@ running_executors=
 # shellcheck disable=SC2046 # A node's name is one word.
 case $action in
 stop_node) set -- $(order_for_stop "$@") ;;
+upgrade_node)
+    [ $# != 0 ] || set -- $(ls "$nodes")
+    set -- $(order_for_upgrade "$@")
+    compare_with_hosts "$@"
+    ;;
 try_install_node | restart_node) compare_with_hosts "$@" ;;
 esac
 for node; do
     select_node "$node"
     "$action"
 done
+[ "$action" != upgrade_node ] || show_versions
 [ "$exit_status" = 0 ]

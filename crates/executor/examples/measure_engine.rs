@@ -229,6 +229,7 @@ fn start_harness(match_count: usize) -> Harness {
         predecessor: None,
         region: None,
         zone: None,
+        versions: Default::default(),
     };
     let mut harness = Harness {
         engine: Engine::new(config),

@@ -274,6 +274,8 @@ impl Sequencer {
         } else if let Some(block) = self.leader.as_ref().and_then(|it| it.find_proposal(entry)) {
             Some(block)
         } else {
+            // Its first byte is its version, which only a committed finalization raises.
+            self.view.versions.check_not_outdated(entry.data[0])?;
             let block = Block::decode(&entry.data)?;
             if let Some(hash) = block.parent_hash
                 && let Err(divergence) = unpublished.check_parent(&self.view, hash)

@@ -83,6 +83,7 @@ pub struct Context {
     pub memory_fault_counts: [u32; EXECUTORS.end],
     pub udp_faults: UdpFaults,
     pub corruptions: Corruptions,
+    pub upgrade: crate::upgrade::Upgrade,
     pub phase: Phase,
     /// The height at which the faults stopped.
     pub recovery_height: Height,
@@ -115,6 +116,7 @@ impl Context {
         Self {
             now: Time::ZERO,
             network: Network::new(&mut rng),
+            upgrade: crate::upgrade::Upgrade::draw(&mut rng),
             rng,
             checker: Checker::new(create_genesis_state(&cluster)),
             cluster,

@@ -59,6 +59,7 @@ impl ExecutorNode {
             voter_count: VOTER_COUNT,
             seed: context.rng.random(),
             is_simulated: true,
+            versions: context.draw_release(process),
             predecessor,
         };
         Self {

@@ -69,7 +69,10 @@ pub fn create_genesis_state(cluster: &Cluster) -> State {
         principals: CLIENTS.chain(cluster.executors.clone()).map(create_principal).collect(),
         import_hash: Some(write_import().expect("a vector accepts every write")),
     };
-    State::from_genesis(&genesis, Some(&mut &import[..])).expect("the genesis is valid")
+    let mut state =
+        State::from_genesis(&genesis, Some(&mut &import[..])).expect("the genesis is valid");
+    state.set_active_version(crate::upgrade::OLD_RELEASE.max);
+    state
 }
 
 /// The clients are the first principals.

@@ -112,6 +112,7 @@ impl LedgerNode {
         };
         context.checker.record_start(process, position);
         let mut sequencer = Sequencer::new(&format!("ledger-{process}"), node, position, state);
+        sequencer.restrict_versions(context.draw_release(process));
         sequencer.expect_digests(&disk.digests);
         Self {
             process,

@@ -22,6 +22,7 @@ mod replica_connections;
 mod routes;
 mod run;
 mod suite;
+mod upgrade;
 mod workload;
 mod world;
 

@@ -110,6 +110,7 @@ impl Run {
         let duration = self.world.context.draw_duration(0..MAX_STEP.as_micros() as u64);
         self.world.run_until(duration, is_done);
         let now = self.world.context.now;
+        self.world.advance_upgrade();
         self.check_deadlines();
         self.record_path_faults();
         self.faults.end_faults(&mut self.world, now);

@@ -32,6 +32,7 @@ mod stale_messages;
 mod standby;
 mod subscribers;
 mod support;
+mod upgrade;
 mod utilization;
 #[path = "../common/websocket.rs"]
 mod websocket;

@@ -76,6 +76,7 @@ pub struct EngineConfig {
     pub capacity_bytes: u64,
     /// The bytes of deltas that precede each training of a model. `None` turns models off.
     pub training_bytes: Option<u64>,
+    pub versions: leasehold_protocol::VersionRange,
     pub chain_id: ChainId,
     pub key: SigningKey,
     pub voter_count: usize,

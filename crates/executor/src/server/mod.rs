@@ -101,6 +101,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         voter_count: config.voters.len(),
         seed: rand::random(),
         is_simulated: false,
+        versions: leasehold_protocol::VersionRange::SUPPORTED,
         predecessor: lease_file.as_ref().and_then(|file| file.predecessor),
     });
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -574,5 +574,6 @@ pub fn create_config(number: usize, seed: u64) -> EngineConfig {
         predecessor: None,
         region: None,
         zone: None,
+        versions: Default::default(),
     }
 }

@@ -216,5 +216,5 @@ impl LivenessMonitor {
 fn gossip_format_is_pinned() {
     leasehold_formats::Format::new("peer-gossip", leasehold_protocol::wire::PEER_VERSION)
         .add_type::<Gossip>("gossip")
-        .assert_pinned();
+        .assert_pinned_since(leasehold_protocol::VersionRange::SUPPORTED.min.into());
 }

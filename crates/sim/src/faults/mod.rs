@@ -109,7 +109,9 @@ impl Faults {
         let max_us = [300_000, 3_000_000, 9_000_000, 18_000_000][context.rng.random_range(0..4)];
         let max_us = max_us.min(max_interval_us * 4);
         self.end_time = context.now + context.draw_duration(0..max_us);
-        let (name, start) = *self.enabled.choose(&mut context.rng).expect("a fault is enabled");
+        let drawn_fault = *self.enabled.choose(&mut context.rng).expect("a fault is enabled");
+        let (name, start) = self.choose_upgrade_step(world).unwrap_or(drawn_fault);
+        let context = &mut world.context;
         let duration = self.end_time - context.now;
         context.write_trace(PROCESS_COUNT, format_args!("{name} for {duration:?}"));
         let undo_count = self.undos.len();
@@ -140,6 +142,22 @@ impl Faults {
         if let Some(node) = world.processes[index].get_ledger() {
             self.disk_copies.insert(index, node.disk.clone());
         }
+    }
+
+    /// Two in three faults restart an outdated process, while there is one.
+    fn choose_upgrade_step(&mut self, world: &mut World) -> Option<(&'static str, StartFault)> {
+        let index =
+            world.find_outdated_process().filter(|_| world.context.rng.random_ratio(2, 3))?;
+        self.next_time = self.next_time.min(self.end_time);
+        if !EXECUTORS.contains(&index) {
+            return Some(("fault.ledger_kill", |faults, world| {
+                faults.kill(world.find_outdated_process()?, world)
+            }));
+        }
+        self.targets.push(index);
+        Some(("fault.executor_drain", |_, world| {
+            world.find_outdated_process().map(|index| world.start_drain(index))
+        }))
     }
 
     /// Ends the faults that are due by `time`.

@@ -188,6 +188,10 @@ impl Workload {
                 self.change_programs(context, now)
             }
             230..245 => self.repeat_addition(context, now),
+            207..210 if context.is_finalization_due() => {
+                let body = Body::FinalizeUpgrade(crate::upgrade::NEW_RELEASE.max);
+                self.submit_body(context, now, body, Request::Control);
+            }
             204..207 => self.restore_quotas(context, now),
             200..203 if !self.is_watching => self.start_watch(context, now),
             _ => {}

@@ -99,7 +99,7 @@ impl Registration {
                 region: self.config.region.clone(),
                 zone: self.config.zone.clone(),
                 utilization_percent,
-                versions: leasehold_protocol::VersionRange::SUPPORTED,
+                versions: self.config.versions,
             }),
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));
