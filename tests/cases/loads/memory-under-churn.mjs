@@ -1,10 +1,11 @@
-// Runs short matches with standbys for DURATION_S (170), and samples the executors' resident memory.
+// Runs short matches with standbys for DURATION_S (600), and samples the executors' resident memory.
 // Fails if the second half grows by over 100 bytes per match. --control uses no standbys.
+// The first 270 s are a warm-up, in which the memory grows from 9 to 20 MiB.
 import fs from "node:fs";
 import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 
-const DURATION_S = Number(process.env.DURATION_S ?? 170);
+const DURATION_S = Number(process.env.DURATION_S ?? 600);
 await runCase({ ignoresRejections: true }, async () => {
   const cluster = await Cluster.start({ executorCount: 3 });
   const client = await cluster.connect();
