@@ -26,6 +26,8 @@ A second review narrowed these. They pass the 48 seeds of CI and seeds 700000 to
 | A short pause, or a link fault that leaves a route, as a later failure | Only a fault that made the executor unhealthy |
 | No P4 deadline without an owner's handle, or beside a paused or detached writer | Any running, attached writer reports, and only those count as connected |
 
+The [connected clock](../connected-clock.md) removed one more: a lease's 15 s now count every election.
+
 ## What remains excused
 
 | Exemption | Where | Without it |
@@ -58,14 +60,17 @@ The case `checks/simulator-excuses-revert-after-delays` is expected to fail. It 
 ## False alarms
 
 Seed 411059 of `309e413d` fails with `faulty executor 16 removed its healthy partner`, but both executors had failed. The primary lost power at 81.8 s, during a ledger outage. The standby was cut off at 92.3 s,
-and its `Promote` of 93.7 s never arrived. `check_partner_removal` takes a killed partner for healthy from 6 s after its restart, although it has lost its state. The check was left as it is.
+and its `Promote` of 93.7 s never arrived. `check_partner_removal` takes a killed partner for healthy from 6 s after its restart, although it has lost its state.
 
 Seed 1001659 of `1cdb9f88` is the same false alarm. The primary lost power at 93.8 s, during a ledger outage, and restarted without its state at 94.3 s. Everything that the standby sent was dropped from 103.5 s on.
 It requested `Promote` at 104.1 s, when the ledger answered again, which is 9.8 s after the restart. No block included that, so nobody was removed from the group, and both leases expired at height 135.
 
 Seed 1012675 of `1cdb9f88` fails with `delegation 50 is revoked although writer ... can reach its executor`, but the revoke was the documented response to three corrupt checkpoints, which blocks 145 to 147 refused.
 The executor was cut from the ledger before block 147, and received blocks 147 to 150 together, so its revoke names height 150. `is_revoke_justified` accepts only a refusal at most one block before
-the named height, and the checker then judged the revoke as one for unreachable writers. The check was left as it is.
+the named height, and the checker then judged the revoke as one for unreachable writers.
 
 On `dd2522a3`, seed 1103536 repeats that false alarm, and seed 1109090 that of 411059. In seed 1106249 a writer reopened its channel on a congested link, which `record_writer` takes for a working path,
 but its requests arrived only after the revoke. Seed 1107216 is the revoke of a grant that got no answer for 12 blocks ([bug 285](bug-285-election-delays-revoke-of-unloadable.md)).
+
+The checks now accept a partner whose process had lost its lease before the removal, and a revoke while three refusals are outstanding. They also count a promoted standby's refusals from zero,
+after seed 5200132 reported a late revoke when that standby had withdrawn its predecessor's. The older seeds no longer repeat their runs, so only the last change was seen to end its alarm.

@@ -135,7 +135,9 @@ impl Run {
                 revokes.record_outage(executor, height);
             }
             let node = processes[executor].get_executor();
-            revokes.record_lease(executor, node.and_then(|node| node.engine.get_lease_id()));
+            let lease = node.and_then(|node| node.engine.get_lease_id());
+            revokes.record_lease(executor, lease);
+            context.checker.failovers.holding_times.extend(lease.map(|lease| (lease, context.now)));
             if has_backlog {
                 revokes.record_backlog(executor, height);
             }

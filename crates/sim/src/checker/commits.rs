@@ -46,7 +46,12 @@ impl Checker {
                         is_corrupt,
                         "checkpoints: the ledger refuses one of delegation {number}: {error}"
                     );
-                    self.refusals.record_refusal(number, self.get_height());
+                    let group = self.find_delegation(number).and_then(|info| info.group);
+                    self.refusals.record_refusal(
+                        number,
+                        group.map(|group| group.term),
+                        self.get_height(),
+                    );
                     *counters.entry("ledger.refused_checkpoint").or_default() += 1;
                 }
                 None => {

@@ -41,6 +41,8 @@ pub struct FailoverHistory {
     /// When each executor first asked to continue a group's epoch without its partner.
     request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), (Time, GroupAction)>,
     protections: BTreeMap<DelegationNumber, Protection>,
+    /// When a process was last seen to hold each lease.
+    pub holding_times: BTreeMap<LeaseId, Time>,
 }
 
 impl FailoverHistory {
@@ -100,8 +102,15 @@ impl FailoverHistory {
                     || (fault.is_intermittent && fault.end_time > request_time));
             is_partner_fault || is_later_failure
         };
+        // A partner that has restarted has lost its copy, however long ago that was.
+        let is_lost = |lease: LeaseId| {
+            lease != info.assignment.lease
+                && (self.holding_times.get(&lease))
+                    .is_some_and(|&time| time + FAULT_EFFECT_DURATION < request_time)
+        };
         assert!(
-            self.faults.iter().any(is_cause),
+            self.faults.iter().any(is_cause)
+                || group.standby.into_iter().chain([group.primary]).any(is_lost),
             "P6: delegation {number} reverts after faulty executor {failed} removed its healthy \
              partner from {group:?}"
         );
