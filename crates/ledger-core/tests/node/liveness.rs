@@ -1,13 +1,14 @@
 //! The expiry of leases by the connected clock.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_consensus::Event;
 use leasehold_ledger_core::View;
-use leasehold_protocol::wire::{LedgerRequest, ProbeKey};
+use leasehold_protocol::wire::{LedgerRequest, ProbeKey, decode_value, encode_value};
 use leasehold_protocol::{
-    Body, DelegationNumber, Demand, LeaseId, NodeIndex, PrincipalId, UnreachableRevoke,
+    Body, DelegationNumber, Demand, Height, LeaseId, NodeIndex, PrincipalId, UnreachableRevoke,
 };
 
 use crate::fixture::*;
@@ -16,6 +17,8 @@ const TTL: Duration = Duration::from_secs(6);
 const MAX_LOCKED_TIME: Duration = Duration::from_secs(15);
 /// The leader needs this long from a publication to the next seal.
 const BUILD_MS: u64 = 130;
+
+type GossipFields = (u64, u8, Height, Vec<(LeaseId, u8)>);
 
 fn start_peer(index: NodeIndex) -> Arc<View> {
     let mut peer = Node::start_voter(index);
@@ -308,4 +311,23 @@ fn ends_only_an_automatic_revoke_by_time_and_counts_no_outage() {
     assert_eq!(measure_revoke(&[EXECUTOR, ALICE], |node| run_for(node, 2000)).0, 14);
     assert_eq!(measure_revoke(&[EXECUTOR], |_| {}).0, 15);
     assert_eq!(measure_revoke(&[EXECUTOR], |node| node.now += Duration::from_secs(60)).0, 15);
+}
+
+#[test]
+fn gossips_the_contacts_of_1200_leases_within_a_second_in_small_messages() {
+    let (mut node, _) = start_cluster();
+    let (view, mut leases) = (node.get_view(), BTreeSet::new());
+    let mut monitor = view.liveness.lock_monitor();
+    let ids: Vec<_> = (1_000_000..1_001_200).map(LeaseId).collect();
+    let contact_ages: Vec<_> = ids.iter().map(|&lease| (lease, 0)).collect();
+    let gossip: GossipFields = (0, 0, Height::ZERO, contact_ages);
+    monitor.handle_gossip(node.now, 1, &encode_value(&gossip));
+    for _ in 0..10 {
+        node.now += Duration::from_millis(100);
+        let gossip = monitor.handle_timeout(node.now, &view).gossip.unwrap();
+        assert!(gossip.len() <= 576, "{} bytes", gossip.len());
+        let (.., contact_ages) = decode_value::<GossipFields>(&gossip).unwrap();
+        leases.extend(contact_ages.into_iter().map(|(lease, _)| lease));
+    }
+    assert!(ids.iter().all(|lease| leases.contains(lease)), "{} leases", leases.len());
 }
