@@ -15,10 +15,10 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 ## The record store on disk
 
 [The design](record-store.md#the-design-of-the-rest) is settled, and `crates/store` is tested, but nodes keep all records in memory. The steps, in order, with files relative to `crates/`.
-Steps 1 to 5 must land together, since there is to be one storage path.
+Steps 1 to 6 must land together, since there is to be one storage path. The branch `store` has step 1 without a format pin, the streaming of a snapshot for step 2, and the check of step 8.
 
 1. **Rows** (`ledger-state/src/snapshot`): write and read a snapshot without the record pages, with their digest and count instead. Version its container, not the state, whose version is hashed.
-2. **Loading into a store** (`snapshot/mod.rs`, `snapshot/migration/mod.rs`, `genesis.rs`): pass record pages to `DiskStore::create` instead of collecting them, and verify the hash before its rename.
+2. **Loading into a store** (`snapshot/mod.rs`, `snapshot/migration/mod.rs`, `genesis.rs`): pass record pages to `DiskStore::create` instead of collecting them, and end them with an error if the hash differs.
    An import need not be sorted, so it needs an external sort, as does `check_import`. `recount_usage` scans all records. A node without a snapshot loads the genesis at every start (`ledger/src/first_state.rs`).
 3. **Restart point** (`ledger-core/src/sequencer.rs`, `ledger/src/{merger,sequencer_thread,node}.rs`, `replication/src/storage`): merge in `advance_restart_point`, and send `SetRestartPoint` only after that.
    Keep the pending snapshot's `State` for it, and stop merging at each publication. A start must accept two files of rows and choose by the store's height. A store without matching rows, or an `InvalidData` error, goes to the quarantine.

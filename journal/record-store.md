@@ -52,6 +52,9 @@ processor time, and only differences above 20% mean anything. Reads follow 40 bl
 Two more pairs with adjacent keys gave 4.0 and 4.4 µs against
 4.3 and 3.8 µs for one key of a live match, and 8.3 and 7.3 against 8.5 and 6.9 for all 50. The target of 1,400 scattered starts a second was met in one run of three, and is unmeasured on a quiet host.
 
+On real processes, 3,500 scattered matches of 10 s over 3 million records, so 350 starts a second, had no violation through a killed leader, a wiped follower and a killed executor (one run).
+`million-players` has not run. 300 simulator seeds pass, and the first ones detect `merge-omits-deletions`.
+
 | Change, one run each | Before | After |
 |---|---|---|
 | Keys that differ in their last byte share a cache line of a filter; no atomic `or`; a lookup first tries the entry after the previous one. 560 adjacent starts and hand-backs, against the old tree | 1.26 times | 1.04 times |

@@ -80,10 +80,14 @@ impl Database {
     }
 
     /// Applies all of `changes` and syncs them, or applies none.
-    pub fn write_batch(&self, changes: impl Iterator<Item = StoreChange>) -> io::Result<()> {
+    pub fn write_batch(
+        &self,
+        changes: impl Iterator<Item = io::Result<StoreChange>>,
+    ) -> io::Result<()> {
         let mut ingestion = self.keyspace.start_ingestion().map_err(convert_error)?;
         let mut previous_key = Vec::new();
         for change in changes {
+            let change = change?;
             let key = change.get_key();
             // fjall would panic.
             if key <= &previous_key[..] {

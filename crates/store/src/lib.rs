@@ -42,12 +42,12 @@ pub struct DiskStore {
 
 impl DiskStore {
     /// Creates `directory` with the entries of `pages`, whose keys ascend, in bounded memory. The
-    /// directory exists only once it is complete.
+    /// directory exists only once it is complete, so not after an error among `pages`.
     pub fn create(
         directory: &Path,
         cache_bytes: u64,
         height: Height,
-        pages: &mut dyn Iterator<Item = SharedPage>,
+        pages: &mut dyn Iterator<Item = io::Result<SharedPage>>,
     ) -> io::Result<Self> {
         let mut create_directory = || {
             if directory.try_exists()? {
@@ -58,13 +58,9 @@ impl DiskStore {
                 fs::remove_dir_all(&partial_directory)?;
             }
             let database = Database::create(&partial_directory, cache_bytes)?;
-            let changes = pages.flat_map(|page| {
-                (0..page.len()).map(move |index| {
-                    let (key, value) = page.get_entry(index);
-                    StoreChange::new(key, Some(value))
-                })
-            });
-            database.write_batch(changes.chain([encode_height(height)]))?;
+            let changes =
+                pages.flat_map(|page| page.map_or_else(|error| vec![Err(error)], list_changes));
+            database.write_batch(changes.chain([Ok(encode_height(height))]))?;
             database.compact_tables()?;
             drop(database);
             fs::rename(&partial_directory, directory)?;
@@ -110,7 +106,7 @@ impl DiskStore {
         }
         // Compaction comes first, so that its failure never follows a complete batch.
         database.compact_tables()?;
-        database.write_batch(changes.chain([encode_height(height)]))?;
+        database.write_batch(changes.chain([encode_height(height)]).map(Ok))?;
         let number = *writable_number.insert(self.number + 1);
         Ok(Self {
             snapshot: database.create_snapshot(),
@@ -162,6 +158,11 @@ impl RecordStore for DiskStore {
     fn is_durable(&self) -> bool {
         true
     }
+}
+
+fn list_changes(page: SharedPage) -> Vec<io::Result<StoreChange>> {
+    let entries = (0..page.len()).map(|index| page.get_entry(index));
+    entries.map(|(key, value)| Ok(StoreChange::new(key, Some(value)))).collect()
 }
 
 fn encode_height(height: Height) -> StoreChange {

@@ -43,7 +43,7 @@ fn compute_entries(height: u64, key_count: u64) -> Entries {
 
 fn create_store(directory: &Path, key_count: u64) -> io::Result<DiskStore> {
     let entries = compute_entries(0, key_count).into_iter();
-    let mut pages = entries.map(|(key, value)| Page::from_entry(&key, &value).into());
+    let mut pages = entries.map(|(key, value)| Ok(Page::from_entry(&key, &value).into()));
     DiskStore::create(directory, CACHE_BYTES, Height(0), &mut pages)
 }
 
@@ -180,6 +180,12 @@ fn frees_the_files_of_dropped_versions() {
 fn refuses_misuse_and_keeps_its_entries() {
     let (_parent, directory) = create_directory();
     let get_kind = |result: io::Result<DiskStore>| result.err().unwrap().kind();
+    let mut pages =
+        [Ok(Page::from_entry(b"a", b"1").into()), Err(ErrorKind::UnexpectedEof.into())].into_iter();
+    assert_eq!(
+        get_kind(DiskStore::create(&directory, CACHE_BYTES, Height(0), &mut pages)),
+        ErrorKind::UnexpectedEof
+    );
     assert_eq!(get_kind(DiskStore::open(&directory, CACHE_BYTES)), ErrorKind::NotFound);
     let first = create_store(&directory, 60).unwrap();
     assert_eq!(get_kind(create_store(&directory, 6)), ErrorKind::AlreadyExists);
@@ -314,7 +320,7 @@ fn a_state_on_disk_has_the_hashes_and_the_snapshots_of_one_in_memory() {
         &directory,
         CACHE_BYTES,
         height,
-        &mut memory.state.iterate_record_pages(),
+        &mut memory.state.iterate_record_pages().map(Ok),
     );
     let mut disk = Ledger::from_state(memory.state.with_record_store(Arc::new(store.unwrap())));
     let mut merged_state = disk.state.clone();
