@@ -18,7 +18,22 @@ carries only 6 s of a round that may take 16 s. The rest reverted although their
 | Question | Rejected | Chosen |
 |---|---|---|
 | A final checkpoint crosses the withdrawal | Forbidding the withdrawal once it is sent. A primary that leaves and returns does not know its old withdrawals, and the ledger refuses the ending `Revoked` without a revoke. | The checkpoint's ending is `Moved`. The ledger ends a revoked delegation anyway, and moves the other. |
-| Cost on a strict budget | A list costs a write per match: 20 s for 40,000. A bitmap would name delegations without paying for them. Withdrawing all and revoking the silent ones again restarts their deadline. | Ranges with exceptions. One that costs over 4 writes waits for more writers, until 9 blocks after the revoke. |
+| Cost on a strict budget | A list costs a write per match: 20 s for 40,000. A bitmap would name delegations without paying for them. Withdrawing all and revoking the silent ones again restarts their deadline. | Ranges with exceptions. One that costs over 4 writes waits for more writers, until 9 blocks or 3.6 s after the revoke. |
 | Evidence of a writer | Any input. Seed 111 of the simulator broke P4 with it: a cut ended in one direction, and released bytes from its start. A challenge with a nonce would wait behind a slow download. | Input that continues 100 ms after a silence, or a new connection. |
+
+## Results
+
+`client-outage.toml` at a tenth of its matches and budget, with 4 executors and 50 s measured. One run each, on a host with a load of 110 to 180 on 32 cores.
+No run had a revert, a lost tick or a violation.
+
+| Variant | Worst time from the cut until a match continued |
+|---|---|
+| As it is | 10.6 s |
+| One delegation per write | 7.8 s |
+| With standbys | 13.3 s |
+| Both | 12.6 s |
+| With standbys, and the busiest executor killed 0.2 s after the clients' return | 10.7 s |
+
+A run with standbys whose kill found no target, and which is therefore invalid, had 14.6 s.
 
 On a strict budget, if about half of many matches return and their numbers alternate, the withdrawal costs a write per match of the smaller half, as the revoke does (bug 172).

@@ -35,7 +35,7 @@ The [connected clock](../connected-clock.md) removed one more: a lease's 15 s no
 | Random delays of up to 2.5 s in each direction make an executor unhealthy. No assumption says so. Such a round trip exceeds the 3 s of a pause. | `delay_connections`, `record_path_faults` | 1 of 64 runs of `--faults connection_delay` loses a lease (seed 710005). An earlier sweep lost 8 of 200. |
 | A revoked delegation may revert, also beside a healthy standby, if any bytes waited on its executor's link, in either direction, in 10 blocks. Bug 62 covers only its own uncommitted bytes. | `check_hand_back`, `has_ledger_backlog` | Counting only the upload, and only pauses of 3 s: 1 of 64 runs of `--faults executor_pause,executor_slow_link,cut_from_leader` fails (seed 710060: the executor is still downloading the grant). With no exemption, 2 of 200 runs with only slow links failed. Counting only the delegation's own bytes was not tried. |
 | A refused checkpoint in the last 10 blocks excuses a revoked delegation's revert, also beside a healthy standby. | `check_hand_back` | Not tried |
-| 10 blocks without credit excuse a revoked delegation's revert, also beside a healthy standby. | `check_hand_back` | If P6 still applies, 2 of 80 runs of `--faults executor_credit_loss,executor_pause,cut_from_clients` fail (seeds 710056 and 710077). |
+| 10 blocks without credit excuse a revoked delegation's revert, also beside a healthy standby, unless the revoke is automatic and a writer has returned (`check_withdrawal`). The guarantees say so. | `check_hand_back` | If P6 still applies, 2 of 80 runs of `--faults executor_credit_loss,executor_pause,cut_from_clients` fail (seeds 710056 and 710077). |
 | A pause of any length after a revoke counts as a failure, also for the standby. | `record_path_faults` | Counting only pauses of 3 s: 1 of 80 runs of `--faults executor_pause,executor_slow_link,executor_cut_from_leader` fails (seed 710012: pauses of 2.2 s and 0.6 s, and a link of 8 kB/s). |
 | One sample without a route to the leader, at any time since the revoke, counts as a failure. So does a fault of the standby that ended before the deadline. | `check_hand_back` | Not tried |
 | A partner's failure or drain, or a cut between the two, excuses its removal for 6 s after its end. | `check_partner_removal` | Not tried |

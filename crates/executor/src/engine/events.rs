@@ -309,7 +309,7 @@ impl Engine {
                 self.start_revocation(number);
             }
             LeaseEvent::RevokedAutomatically { number, height } => {
-                self.automatic_revokes.insert_revoke(number, height);
+                self.automatic_revokes.insert_revoke(number, height, now);
                 self.start_revocation(number);
             }
             LeaseEvent::RevokeWithdrawn(number) => self.complete_withdrawal(height, number),

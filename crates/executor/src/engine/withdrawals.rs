@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leasehold_protocol::limits::DEFAULT_LEASE_TTL_BLOCKS;
+use leasehold_protocol::limits::{BLOCK_TIME, DEFAULT_LEASE_TTL_BLOCKS};
 use leasehold_protocol::{
     Body, Budget, DelegationNumber, Ending, Height, NumberSelection, PrincipalId, RevokeWithdrawal,
     Time, WRITER_SILENCE_TIMEOUT,
@@ -28,10 +28,12 @@ const RETRY_BLOCKS: u64 = 2;
 /// because it has to name either the returned or the silent ones.
 const MAX_PROMPT_WRITES: usize = 4;
 /// It waits until this many blocks after the revoke, which leaves time for two repetitions.
+/// It waits no longer if blocks are slow, because the deadline does not either.
 const MAX_DELAY_BLOCKS: u64 = DEFAULT_LEASE_TTL_BLOCKS - 3 * RETRY_BLOCKS;
 
 struct AutomaticRevoke {
     height: Height,
+    arrival_time: Time,
     /// The heights of the first and of the last request to withdraw it.
     requests: Option<(Height, Height)>,
 }
@@ -45,8 +47,8 @@ pub(super) struct AutomaticRevokes {
 }
 
 impl AutomaticRevokes {
-    pub fn insert_revoke(&mut self, number: DelegationNumber, height: Height) {
-        self.revokes.insert(number, AutomaticRevoke { height, requests: None });
+    pub fn insert_revoke(&mut self, number: DelegationNumber, height: Height, now: Time) {
+        self.revokes.insert(number, AutomaticRevoke { height, arrival_time: now, requests: None });
     }
 
     pub fn remove_revoke(&mut self, number: DelegationNumber) {
@@ -55,16 +57,17 @@ impl AutomaticRevokes {
 }
 
 /// One owner's revokes.
+#[derive(Default)]
 struct Batch {
     /// Whether to withdraw each. It lacks those whose withdrawal is on its way.
     selection: BTreeMap<DelegationNumber, bool>,
-    /// That of the earliest selected revoke.
-    revoke_height: Height,
+    /// A selected revoke is too near its deadline to wait.
+    is_urgent: bool,
 }
 
 impl Batch {
     /// Returns nothing while a later withdrawal may be much cheaper.
-    fn list_due_selections(&self, budget: &Budget, height: Height) -> Vec<NumberSelection> {
+    fn list_due_selections(&self, budget: &Budget) -> Vec<NumberSelection> {
         let (ranges, singles) = split_into_ranges(&self.selection, budget);
         let lists = singles.chunks(get_max_list_length(budget));
         let selections: Vec<_> = (ranges.into_iter().map(NumberSelection::Range))
@@ -74,7 +77,7 @@ impl Batch {
         let is_delayed = budget.has_slow_lists()
             && counts.map(|count| count_list_writes(budget, count)).sum::<usize>()
                 > MAX_PROMPT_WRITES
-            && height < self.revoke_height + MAX_DELAY_BLOCKS;
+            && !self.is_urgent;
         if is_delayed { Vec::new() } else { selections }
     }
 }
@@ -119,7 +122,7 @@ impl Engine {
         let (Some(lease), height) = (self.lease.get_id(), self.feed.get_height()) else { return };
         let budget = self.delegations.get_budget();
         for (owner, batch) in self.select_withdrawals(height, now) {
-            let selections = batch.list_due_selections(&budget, height);
+            let selections = batch.list_due_selections(&budget);
             if selections.is_empty() {
                 continue;
             }
@@ -159,16 +162,14 @@ impl Engine {
                 revoke.requests.is_some_and(|(first, _)| height >= first + REVOKE_RETRY_BLOCKS);
             delegations.schedule.set_held(index, has_returned && !is_overdue);
             if revoke.requests.is_none_or(|(_, last)| height >= last + RETRY_BLOCKS) {
-                let empty = Batch { selection: BTreeMap::new(), revoke_height: Height::MAX };
-                let batch = batches.entry(owner).or_insert(empty);
+                let batch = batches.entry(owner).or_default();
                 batch.selection.insert(number, has_returned);
-                if has_returned {
-                    batch.revoke_height = batch.revoke_height.min(revoke.height);
-                }
+                batch.is_urgent |= has_returned
+                    && (height >= revoke.height + MAX_DELAY_BLOCKS
+                        || now - revoke.arrival_time >= BLOCK_TIME * MAX_DELAY_BLOCKS as u32);
             }
             true
         });
-        batches.retain(|_, batch| batch.revoke_height != Height::MAX);
         // The owner of a delegation that is not served is unknown.
         for batch in batches.values_mut() {
             batch.selection.extend(unserved.iter().map(|&number| (number, false)));

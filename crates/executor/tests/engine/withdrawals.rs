@@ -163,6 +163,19 @@ fn withdraws_the_revokes_of_some_matches_before_the_deadline_on_a_strict_budget(
     }
 }
 
+#[test]
+fn waits_for_no_slow_blocks_before_an_expensive_withdrawal() {
+    let mut fixture =
+        Fixture::with_budget(Budget { max_delegations_per_write: 1, ..Budget::default() });
+    let mut games = start_matches(&mut fixture, 40);
+    revoke_matches(&mut fixture, &mut games);
+    for _ in 0..3 {
+        fixture.advance_time(Duration::from_millis(900));
+        run_with_pings(&mut fixture, games.iter().step_by(2), 1);
+    }
+    assert!(games.iter().step_by(2).all(|game| !fixture.state.is_revoked(game.assignment.number)));
+}
+
 /// Returns a match with a standby whose move has no credit, `block_count` blocks after its report.
 fn report_protected_match(block_count: u64) -> (Cluster, Assignment, crate::client::Writer) {
     let (mut cluster, assignment, mut writer) = start_match(2);
