@@ -39,6 +39,7 @@ fn create_state() -> State {
         predecessor: None,
         region: None,
         utilization_percent: 0,
+        first_lease: None,
     });
     let delegate = Body::Delegate(Delegate {
         private_prefixes: Default::default(),
@@ -54,6 +55,7 @@ fn create_state() -> State {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        recovery_timeout_ms: None,
         prefixes: Default::default(),
         temporary: Default::default(),
         program: None,

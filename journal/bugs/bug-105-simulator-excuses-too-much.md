@@ -39,7 +39,7 @@ The [connected clock](../connected-clock.md) removed one more: a lease's 15 s no
 | A pause of any length after a revoke counts as a failure, also for the standby. | `record_path_faults` | Counting only pauses of 3 s: 1 of 80 runs of `--faults executor_pause,executor_slow_link,executor_cut_from_leader` fails (seed 710012: pauses of 2.2 s and 0.6 s, and a link of 8 kB/s). |
 | One sample without a route to the leader, at any time since the revoke, counts as a failure. So does a fault of the standby that ended before the deadline. | `check_hand_back` | Not tried |
 | A partner's failure or drain, or a cut between the two, excuses its removal for 6 s after its end. | `check_partner_removal` | Not tried |
-| Random delays that continue after a partner's removal count as a later failure. That is bug 68. | `check_partner_removal` | `standbys/standby-under-intermittent-delays` shows it. |
+| Random delays that continue after a partner's removal count as a later failure. Recovery then keeps the data (bug 68). | `check_partner_removal` | `standbys/standby-under-intermittent-delays` shows it. |
 | Nothing is asserted about a revert after a detachment that the primary did not request. | `check_partner_removal` | Not tried |
 | The executor may revoke a writer's match for 20 blocks after a cut, a pause, congestion or random delays on its path, and may decide late after any delay on its link to the ledger. | `check_automatic_revokes`, `check_refusal_response` | Not tried |
 

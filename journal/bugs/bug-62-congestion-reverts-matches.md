@@ -11,6 +11,6 @@
   - Copies to new standbys took up to half of the link. They now wait while a checkpoint with a deadline competes for it.
 - **Behind other matches.** In seed 336 of the independent check, a silent match's checkpoint was already queued in a commit with 16 to 196 kB of others, all of which had to arrive first. A commit whose last part has never been sent cannot be included, so the executor now withdraws it, and packs the checkpoints with a deadline apart from all others, in commits that stay valid for a slow link.
 - **Cost.** Under such congestion clients wait longer, and a client with a backlog is also slowed when only the path to the ledger is bad. A delegation without a standby stays unprotected for longer.
-- **Remains.** A final checkpoint that needs longer than about 8 s is rolled back, because P4 takes precedence. That of `revokes/received-finish-is-rolled-back` needs 12 s. Traffic of other processes on the link is beyond the executor's control.
+- **A final checkpoint that needs longer than about 8 s** still misses the deadline, because P4 takes precedence. The executor then [recovers](../recovery.md) it. That of `revokes/received-finish-is-rolled-back` needs 12 s.
 - **Runs.** On a busy machine, `scripts/check-congestion` reverted nothing with `QUEUE_MS` of 10, 50 and 300, with and without standbys, in one run each. The case with `--standby`, whose link has under a tenth of the offered rate, then passed 6 of 6 runs.
-- **Tests.** `crates/executor/tests/engine/unreachable.rs`; the case `revokes/auto-revoke-under-lossy-congestion`. The independent check no longer excuses a revert under congestion.
+- **Tests.** `crates/executor/tests/engine/unreachable.rs` and `recovery.rs`; the case `revokes/auto-revoke-under-lossy-congestion`. The independent check no longer excuses a revert under congestion.

@@ -82,6 +82,7 @@ const CLIENT_COMMANDS = {
       autoResume: "auto_resume" in options || undefined,
       standby: "standby" in options,
       reassign: "reassign" in options,
+      recoveryTimeoutMs: options.recovery_ms && Number(options.recovery_ms),
       replay: "replay" in options,
       subscribe: "subscribe" in options,
     });

@@ -1,7 +1,7 @@
 namespace Leasehold;
 
 /// <summary>Whether transactions reach an executor. While reconnecting or suspended, they wait in the handle.</summary>
-public enum ConnectionState { Connected, Reconnecting, Suspended, Disconnected }
+public enum ConnectionState { Connected, Reconnecting, Suspended, Disconnected, Recovering }
 
 /// <summary>What <see cref="Delegation.TryGetEvent"/> returns.</summary>
 public abstract class HandleEvent;

@@ -149,6 +149,9 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>Has the ledger start a successor when the executor's lease expires, with no writer between.</summary>
     public bool Reassign { get; set; }
 
+    /// <summary>How long after a revert the executor may take to return and commit the applied transactions, up to 5 minutes. 0 by default, or 8 s with a standby.</summary>
+    public TimeSpan? RecoveryTimeout { get; set; }
+
     /// <summary>30 minutes by default.</summary>
     public TimeSpan? Duration { get; set; }
 
@@ -179,6 +182,7 @@ public sealed class DelegateOptions : HandleOptions
         fields["remote_standby"] = RemoteStandby;
         fields["standby"] = Standby;
         fields["reassign"] = Reassign;
+        fields["recovery_timeout_ms"] = RecoveryTimeout;
         fields["duration_ms"] = Duration;
         fields["checkpoint_interval_ms"] = CheckpointInterval;
         fields["weight"] = Weight;

@@ -7,10 +7,12 @@ import { State, type Changes, type StateFields } from "./records.js";
 import type { Applied, Assignment, Committed, DelegationInfo } from "./types.js";
 
 /**
- * Whether transactions reach an executor. While `reconnecting` or `suspended`, they wait in the
- * handle. `disconnected` means that the delegation has ended, or that the handle has closed.
+ * Whether transactions reach an executor. While `reconnecting`, `suspended` or `recovering`, they
+ * wait in the handle. `recovering` follows a revert, while the executor may still commit what it had
+ * applied. `disconnected` means that the delegation has ended, or that the handle has closed.
  */
-export type ConnectionState = "connected" | "reconnecting" | "suspended" | "disconnected";
+export type ConnectionState =
+  "connected" | "reconnecting" | "suspended" | "recovering" | "disconnected";
 
 export type HandleEvent =
   | { type: "connection"; connectionState: ConnectionState }

@@ -57,6 +57,7 @@ export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
   public: 0,
   randomSeed: 0,
   reassign: 0,
+  recoveryTimeoutMs: 0,
   region: 0,
   remainders: 0,
   remoteStandby: 0,

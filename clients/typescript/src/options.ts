@@ -99,6 +99,11 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   standby?: boolean;
   /** Has the ledger start a successor when the executor's lease expires, with no writer between. */
   reassign?: boolean;
+  /**
+   * How long after a revert the executor may take to return and commit the applied transactions,
+   * up to 5 minutes. A rollback is reported that much later. 0 by default, or 8 s with `standby`.
+   */
+  recoveryTimeoutMs?: number;
   /** 30 minutes by default. */
   durationMs?: number;
   /** 1 s by default. */

@@ -77,10 +77,16 @@ export type Outcome = Variants<{
 
 export interface DelegationEnd {
   height: number;
-  /** True if no final checkpoint arrived, so that uncommitted transactions were rolled back. */
+  /** True if no final checkpoint arrived. Unless it is `recovered`, uncommitted transactions are lost. */
   isReverted: boolean;
   reason: "finished" | "timed_out" | "moved" | "revoked" | "lease_expired" | "program_failed";
-  continuation: Variants<{ resumable: null; successor: Assignment; terminal: Outcome }>;
+  continuation: Variants<{
+    resumable: null;
+    recoverable: null;
+    recovered: Assignment;
+    successor: Assignment;
+    terminal: Outcome;
+  }>;
 }
 
 export interface DelegationInfo {
@@ -104,6 +110,7 @@ export interface DelegationInfo {
     checkpointIntervalMs: number;
     weight: number;
     closedSlots: bigint;
+    recoveryTimeoutMs: number;
     program: {
       hash: string;
       /** The program that `hash` replaces, until a checkpoint has the switch. */

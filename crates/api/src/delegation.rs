@@ -25,12 +25,18 @@ pub struct Delegation {
     pub standby_requested: bool,
     /// Whether the ledger itself starts a successor when the executor's lease expires.
     pub reassign: bool,
+    /// How long it stays `recoverable` while its executor has no lease.
+    pub recovery_timeout_ms: u64,
     pub state: DelegationState,
     /// Null while the delegation is active.
     pub reason: Option<EndReason>,
     pub resumable: bool,
     /// The delegation has reverted, and its records stay locked while the ledger reassigns it.
     pub reserved: bool,
+    /// It has reverted, and its executor may still commit the applied transactions.
+    pub recoverable: bool,
+    /// It has reverted, and `successor` has committed all of its applied transactions.
+    pub recovered: bool,
     /// The number of transactions in the last checkpoint, those of predecessors included.
     pub committed_sequence: u64,
     pub committed_height: u64,
@@ -95,7 +101,7 @@ impl From<&protocol::PublicKeys> for PublicKeys {
     }
 }
 
-/// `returned` follows a final checkpoint. `reverted` has rolled back to the last committed one.
+/// `returned` follows a final checkpoint. `reverted` ended at the last committed one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DelegationState {
@@ -240,14 +246,17 @@ impl From<&DelegationInfo> for Delegation {
             standby: info.standby.clone(),
             standby_requested: info.terms.has_standby,
             reassign: info.terms.reassigns,
+            recovery_timeout_ms: info.terms.get_recovery_timeout().as_millis() as u64,
             state: match end {
                 None => DelegationState::Active,
                 Some(end) if end.is_reverted => DelegationState::Reverted,
                 Some(_) => DelegationState::Returned,
             },
             reason: end.map(|end| end.reason),
-            resumable: continuation == Some(&Continuation::Resumable),
+            resumable: continuation.is_some_and(Continuation::is_resumable),
             reserved: info.is_reserved,
+            recoverable: continuation == Some(&Continuation::Recoverable),
+            recovered: matches!(continuation, Some(Continuation::Recovered(_))),
             committed_sequence: info.committed_sequence.0,
             committed_height: info.committed_height.0,
             keys: info.keys.as_ref().map(|keys| keys.iter().map(str::to_owned).collect()),
@@ -258,10 +267,9 @@ impl From<&DelegationInfo> for Delegation {
             private_prefixes: info.private_prefixes.iter().map(str::to_owned).collect(),
             public: (&info.public).into(),
             prefixes: info.prefixes.as_ref().map(|all| all.iter().map(str::to_owned).collect()),
-            successor: match continuation {
-                Some(Continuation::Successor(successor)) => Some(successor.number.0),
-                _ => None,
-            },
+            successor: continuation
+                .and_then(Continuation::get_successor)
+                .map(|successor| successor.number.0),
             origin: info.assignment.origin.0,
             start_height: info.assignment.start_height.0,
             end_height: info.terms.end_height.0,

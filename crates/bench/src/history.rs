@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use leasehold_checker::{Checker, Contents, Event, Nanos, RecordId, Violations};
 use serde::{Deserialize, Serialize};
 
-/// Version 2 adds transfers and traces to the header, so version 1 reads as a case of it.
-pub const HISTORY_VERSION: u32 = 3;
+/// Each version only adds fields that have defaults, so an older history reads as a case of it.
+pub const HISTORY_VERSION: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct HistoryHeader {

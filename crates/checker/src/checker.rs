@@ -112,11 +112,18 @@ impl Checker {
             Event::Resumed { lineage, delegation, height } => {
                 self.handle_successor(at, lineage, delegation, height);
             }
-            Event::Ended { lineage, delegation, height, sequence, reserved_block_count } => {
+            Event::Ended {
+                lineage,
+                delegation,
+                height,
+                sequence,
+                reserved_block_count,
+                is_recovered,
+            } => {
                 self.heights.observe_height(height, at);
                 let observed_at = self.heights.get_observation_time(height).unwrap_or(at);
                 let reserved_until = height.saturating_add(reserved_block_count);
-                let end = End { height, sequence, reserved_until, observed_at };
+                let end = End { height, sequence, reserved_until, observed_at, is_recovered };
                 self.update_lineage(at, lineage, |l, _| l.end_delegation(delegation, end, at));
             }
             Event::Closed { lineage } => self.close_lineage(at, lineage),

@@ -34,6 +34,9 @@ pub enum Event {
         /// The records may stay locked for at most this many blocks, to await a reassignment.
         #[serde(default)]
         reserved_block_count: u64,
+        /// The delegation was reverted, and its successor commits all that it had applied.
+        #[serde(default)]
+        is_recovered: bool,
     },
     /// No successor follows, and the client has reported every outcome.
     Closed {

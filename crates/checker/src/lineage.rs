@@ -15,6 +15,8 @@ pub(crate) struct End {
     pub reserved_until: u64,
     /// The client had seen this height by then, so the delegation had ended.
     pub observed_at: Nanos,
+    /// The transactions above `sequence` keep their sequences, and commit in the successor.
+    pub is_recovered: bool,
 }
 
 /// One delegation.
@@ -25,11 +27,13 @@ struct Span {
     end: Option<End>,
     /// The latest scheduled time of a transaction that this delegation acknowledged.
     latest_acknowledged: Nanos,
+    /// The highest sequence that this delegation acknowledged.
+    acknowledged_sequence: u64,
 }
 
 impl Span {
     fn new(number: u64, start_height: u64) -> Self {
-        Self { number, start_height, end: None, latest_acknowledged: 0 }
+        Self { number, start_height, end: None, latest_acknowledged: 0, acknowledged_sequence: 0 }
     }
 
     fn check_acks(&self) -> Result<(), (ViolationKind, String)> {
@@ -112,13 +116,32 @@ impl Lineage {
         span.end = Some(end);
         let result = span.check_acks();
         let observed = self.checkpoints.last().map_or(0, |checkpoint| checkpoint.sequence);
-        self.log.discard_sequences_above(end.sequence);
+        if !end.is_recovered {
+            self.log.discard_sequences_above(end.sequence);
+        }
         self.observe_checkpoint(end.sequence, at);
         if observed > end.sequence {
             let message = format!("delegation {number} committed {observed}, but has {end:?}");
             return Err((ViolationKind::LostCommit, message));
         }
-        result
+        result?;
+        self.spans.len().checked_sub(2).map_or(Ok(()), |index| self.check_recovery(index))
+    }
+
+    /// If the span at `index` was recovered, its successor must end with all that it acknowledged.
+    fn check_recovery(&self, index: usize) -> Result<(), (ViolationKind, String)> {
+        let Span { number, acknowledged_sequence, end, .. } = self.spans[index];
+        let is_recovered = end.is_some_and(|end| end.is_recovered);
+        match self.spans.get(index + 1).and_then(|successor| successor.end) {
+            Some(end) if is_recovered && end.sequence < acknowledged_sequence => Err((
+                ViolationKind::LostCommit,
+                format!(
+                    "delegation {number} acknowledged sequence {acknowledged_sequence}, but its \
+                     recovery has {end:?}"
+                ),
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub fn handle_ack(
@@ -132,12 +155,19 @@ impl Lineage {
             let message = format!("unknown delegation {delegation} applied {transactions:?}");
             return Err((ViolationKind::WrongOutcome, message));
         };
-        let kept_sequence = self.spans[index].end.map_or(u64::MAX, |end| end.sequence);
+        let kept_sequence = self.spans[index]
+            .end
+            .filter(|end| !end.is_recovered)
+            .map_or(u64::MAX, |end| end.sequence);
         let notice = Notice::Applied { first_sequence, kept_sequence };
         let scheduled_at = self.handle_notice(transactions, notice, at, observer)?;
         let span = &mut self.spans[index];
         span.latest_acknowledged = span.latest_acknowledged.max(scheduled_at);
-        span.check_acks()
+        let count = transactions.numbers.end - transactions.numbers.start;
+        let last_sequence = first_sequence.map_or(0, |first| (first + count).saturating_sub(1));
+        span.acknowledged_sequence = span.acknowledged_sequence.max(last_sequence);
+        span.check_acks()?;
+        self.check_recovery(index)
     }
 
     /// Returns the latest scheduled time among the transactions.

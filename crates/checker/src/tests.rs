@@ -166,7 +166,25 @@ impl Fixture {
             height,
             sequence,
             reserved_block_count,
+            is_recovered: false,
         });
+    }
+
+    /// Reverts to `sequence`. One block later, a successor starts and ends at `recovered_sequence`.
+    fn recover(&mut self, sequence: u64, recovered_sequence: u64) {
+        self.height += 1;
+        let Self { delegation, height, .. } = *self;
+        self.send_event(Event::Ended {
+            lineage: LINEAGE,
+            delegation,
+            height,
+            sequence,
+            reserved_block_count: 0,
+            is_recovered: true,
+        });
+        self.resume();
+        self.height -= 1;
+        self.end_delegation(recovered_sequence);
     }
 
     fn roll_back(&mut self, numbers: Range<u64>, sequence: u64) {
@@ -623,6 +641,33 @@ fn accepts_the_lock_of_a_reserved_record_only_at_its_end_sequence_and_in_time() 
         fixture.end_with_reservation(3, block_count);
         (fixture.height, fixture.now) = (fixture.height + age, fixture.now + age * STEP);
         fixture.send_read(Read { locks: vec![lock; 10], ..fixture.create_read(3, true) });
+        fixture.expect_violations(expected);
+    }
+}
+
+#[test]
+fn requires_a_recovery_to_commit_every_acknowledged_transaction() {
+    for (recovered_sequence, expected) in [(5, &[][..]), (4, &[LostCommit])] {
+        let mut fixture = create_committed_match();
+        fixture.play_ticks(2);
+        fixture.recover(3, recovered_sequence);
+        fixture.commit(0, recovered_sequence, recovered_sequence);
+        if recovered_sequence < 5 {
+            fixture.roll_back(recovered_sequence..5, recovered_sequence);
+        }
+        fixture.expect_violations(expected);
+    }
+}
+
+#[test]
+fn keeps_the_order_of_several_writers_across_a_recovery() {
+    let sequence = 2 * PLAYER_COUNT as u64;
+    for (read_sequence, expected) in [(sequence, &[][..]), (sequence - 1, &[WrongRead])] {
+        let mut fixture = Fixture::new(ClientShape::PerPlayer);
+        fixture.play_ticks(2);
+        fixture.recover(0, sequence);
+        (0..PLAYER_COUNT).for_each(|writer| fixture.commit(writer, 2, sequence));
+        fixture.send_read(fixture.create_read(read_sequence, false));
         fixture.expect_violations(expected);
     }
 }

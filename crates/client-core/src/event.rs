@@ -64,7 +64,7 @@ pub enum Event {
     Connection(ConnectionState),
     /// The name of the standby that now protects the delegation, or `None` once there is none.
     Standby(Option<String>),
-    /// The delegation of the last `Started` ended. Its `end` is present.
+    /// The delegation of the last `Started` ended. Its `end` is present, and is not `Recoverable`.
     Ended(Arc<DelegationInfo>),
     /// The last event. After a finish or a timeout of the delegation the reason is `Error::Ended`.
     Closed(Box<Error>),
@@ -78,6 +78,8 @@ pub enum ConnectionState {
     Reconnecting,
     /// The executor is connected, but applies nothing until the ledger confirms its lease.
     Suspended,
+    /// The delegation has reverted, and its executor may still commit the applied transactions.
+    Recovering,
     /// The handle has left its slot, or waits for the application to resume the delegation.
     Disconnected,
 }

@@ -131,6 +131,7 @@ impl Handle {
                     ConnectionState::Connected => "connected",
                     ConnectionState::Reconnecting => "reconnecting",
                     ConnectionState::Suspended => "suspended",
+                    ConnectionState::Recovering => "recovering",
                     ConnectionState::Disconnected => "disconnected",
                 };
                 map! { type: "connection", connection_state: state }

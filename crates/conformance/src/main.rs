@@ -122,6 +122,9 @@ impl Adapter {
                         ("auto_resume", _) => builder.auto_resume(true),
                         ("standby", _) => builder.standby(true),
                         ("reassign", _) => builder.reassign(true),
+                        ("recovery_ms", ms) => {
+                            builder.recovery_timeout(Duration::from_millis(parse_word(ms)))
+                        }
                         ("prefix", prefix) => builder.prefix(prefix),
                         ("program", hash) => builder.program(parse_word(hash), tick_period),
                         ("tick_hz", _) => builder,

@@ -175,6 +175,7 @@ fn create_notice(index: usize) -> LeaseEvent {
             closed_slots: 0,
             has_standby: false,
             reassigns: false,
+            recovery_timeout_ms: None,
             program: None,
         },
         byte_count: count_grant_bytes(grant.keys.get_keys(), grant.records.get_value_bytes()),

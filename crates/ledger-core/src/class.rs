@@ -59,6 +59,7 @@ impl Class {
             | Kind::FinalizeUpgrade
             | Kind::PublishModel
             | Kind::ReportUnreachable
+            | Kind::DeclineRecoveries
             | Kind::RetireNames => Self::Control,
         }
     }

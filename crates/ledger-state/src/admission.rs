@@ -3,7 +3,7 @@
 use leasehold_protocol::limits::{
     BLOCK_TIME, ITEMS_PER_WRITE, MAX_BATCH_DELEGATES, MAX_BATCH_DELEGATIONS,
     MAX_COMMIT_VALIDITY_BLOCKS, MAX_DURATION_BLOCKS, MAX_MODULE_BYTES, MAX_NAME_BYTES,
-    MAX_PREFIXES, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
+    MAX_PREFIXES, MAX_RECOVERY_TIMEOUT, MAX_VALIDITY_BLOCKS, MAX_WEIGHT,
 };
 use leasehold_protocol::{
     Body, Delegate, DelegationNumber, Error, Height, KeyList, LeaseId, NumberSelection, Permission,
@@ -107,6 +107,7 @@ impl State {
             | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. })
             | Body::Revoke(numbers)
             | Body::ReplaceProgram { delegations: numbers, .. }
+            | Body::DeclineRecoveries { numbers, .. }
             | Body::Close(numbers) => check_batch(numbers.iter().copied()),
             Body::RevokeRange { first, last, kept, .. } => check_range(*first, *last, kept),
             Body::WithdrawRevokes(withdrawal) => match &withdrawal.selection {
@@ -208,6 +209,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::RevokeUnreachable(_)
         | Body::RevokeRange { .. }
         | Body::WithdrawRevokes(_)
+        | Body::DeclineRecoveries { .. }
         | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),
         Body::Administer { .. }
         | Body::Cordon { .. }
@@ -274,6 +276,11 @@ fn check_delegate_limits(request: &Delegate) -> Result<(), Error> {
     }
     request.temporary.check_declaration(&request.prefixes)?;
     check_positive("duration_blocks", request.duration_blocks)?;
+    check_limit(
+        "the recovery timeout in milliseconds",
+        request.recovery_timeout_ms.unwrap_or(0) as usize,
+        MAX_RECOVERY_TIMEOUT.as_millis() as usize,
+    )?;
     request.program.map_or(Ok(()), |program| program.check_limits())?;
     if !(1..=MAX_WEIGHT).contains(&request.weight) {
         let weight = request.weight;

@@ -10,8 +10,8 @@ use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{
     AdditionGrant, AdditionNotice, Affinity, Assignment, CommittedState, Continuation,
     DelegationInfo, DelegationNumber, End, Grant, GrantNotice, GroupId, HOST_FAILURE_PREFIX,
-    Height, KeyList, LeaseId, Outcome, Placement, ProgramStatus, RecordIndex, Sequence, SlotState,
-    Terms, count_grant_bytes,
+    Height, KeyList, LeaseId, Outcome, Placement, Principal, ProgramStatus, RecordIndex, Sequence,
+    SlotState, Terms, count_grant_bytes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,7 +156,7 @@ impl Delegation {
             + self.get_program_error().map_or(0, str::len) as u64
             + self.upgrade_error.as_deref().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
-        if let Some(End { continuation: Continuation::Successor(_), .. }) = self.end {
+        if self.end.as_ref().is_some_and(|end| end.continuation.get_successor().is_some()) {
             // The successor is charged for what it inherited. Keys that can change may not be.
             let has_own_keys = !(table.is_original() && additions.is_empty());
             let lineage_bytes = key_bytes + self.lineage.count_added_value_bytes();
@@ -208,7 +208,12 @@ impl Delegation {
     }
 
     pub fn is_resumable(&self) -> bool {
-        matches!(self.end, Some(End { continuation: Continuation::Resumable, .. }))
+        self.end.as_ref().is_some_and(|end| end.continuation.is_resumable())
+    }
+
+    /// Whether `owner` could still create it.
+    pub fn is_permitted_for(&self, owner: &Principal) -> bool {
+        !owner.keys.is_empty() && self.lineage.find_forbidden_key(owner).is_none()
     }
 
     pub fn to_info(&self, with_keys: bool) -> DelegationInfo {

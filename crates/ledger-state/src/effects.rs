@@ -52,6 +52,7 @@ pub(crate) struct EffectLog {
     /// The `Promoted` events that are planned switches, and no failovers.
     pub switched_groups: Vec<GroupInfo>,
     pub reassigned_count: u64,
+    pub recovered_count: u64,
     pub checkpoint_count: u32,
     pub commit_lag_ms: u32,
     pub transactions: Vec<IncludedTransaction>,
@@ -208,6 +209,10 @@ impl BlockEffects {
 
     pub fn get_reassigned_count(&self) -> u64 {
         self.log.reassigned_count
+    }
+
+    pub fn get_recovered_count(&self) -> u64 {
+        self.log.recovered_count
     }
 
     pub fn get_checkpoint_count(&self) -> u32 {

@@ -4,7 +4,7 @@
 //! while their sum is below it.
 
 use leasehold_protocol::limits::INITIAL_INTAKE_BYTES;
-use leasehold_protocol::{AdditionGrant, DelegationNumber, Grant, Height, LeaseId};
+use leasehold_protocol::{AdditionGrant, Assignment, DelegationNumber, Grant, Height, LeaseId};
 
 use crate::delegation::Delegation;
 use crate::{Lease, State};
@@ -68,14 +68,17 @@ impl Intake {
 }
 
 impl State {
-    /// Returns `None` unless the delegation is active on `lease`.
+    /// Returns `None` unless the delegation is active on `lease`, or is reserved for its recovery.
     pub fn find_grant(&self, lease: LeaseId, number: DelegationNumber) -> Option<Grant> {
-        let row = self.find_leased_row(lease, number)?;
+        let (row, assignment) = self.find_leased_row(lease, number)?;
         let refunds = self.list_refunds(row.into());
         // An addition has its own, so that it does not change this encoding.
         let sources = refunds.into_iter().map(|refund| refund.source);
         let sources = sources.filter(|key| row.lineage.table.find_key(key).is_some());
-        Some(row.to_grant(sources.collect(), self.list_deposit_targets(row)))
+        Some(Grant {
+            assignment,
+            ..row.to_grant(sources.collect(), self.list_deposit_targets(row))
+        })
     }
 
     /// Returns `None` as `find_grant` does, and once a checkpoint covers the addition.
@@ -85,7 +88,7 @@ impl State {
         number: DelegationNumber,
         addition: u32,
     ) -> Option<AdditionGrant> {
-        let row = self.find_leased_row(lease, number)?;
+        let (row, _) = self.find_leased_row(lease, number)?;
         let index = addition.checked_sub(row.lineage.table.get_addition_count() + 1)?;
         let pending = self.list_pending_payments(row.into()).into_iter();
         let deposits = pending.filter(|it| it.addition == addition).flat_map(|it| it.deposits);
@@ -101,10 +104,18 @@ impl State {
         lease: LeaseId,
         number: DelegationNumber,
     ) -> Option<Height> {
-        self.find_leased_row(lease, number).map(|row| row.committed_height)
+        self.find_leased_row(lease, number).map(|(row, _)| row.committed_height)
     }
 
-    fn find_leased_row(&self, lease: LeaseId, number: DelegationNumber) -> Option<&Delegation> {
-        self.find_delegation(number).filter(|row| row.is_active() && row.assignment.lease == lease)
+    fn find_leased_row(
+        &self,
+        lease: LeaseId,
+        number: DelegationNumber,
+    ) -> Option<(&Delegation, Assignment)> {
+        let Some(row) = self.find_delegation(number) else {
+            let (reverted_number, offer) = self.maps.recoveries.find_offer(lease, number)?;
+            return Some((self.find_delegation(reverted_number)?, offer));
+        };
+        (row.is_active() && row.assignment.lease == lease).then_some((row, row.assignment))
     }
 }

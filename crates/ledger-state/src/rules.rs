@@ -69,6 +69,7 @@ define_rules! {
     limits_retention_after_recovery: Five,
     settles_prefix_keys: Four,
     limits_prefix_keys: Four,
+    offers_recoveries: Six,
 
     // Revokes
     refuses_failed_single_requests: Five,

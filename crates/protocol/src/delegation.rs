@@ -86,6 +86,8 @@ pub struct Terms {
     pub reassigns: bool,
     pub program: Option<crate::ProgramTerms>,
     pub upgrade: crate::ProgramUpgrade,
+    /// `None` selects the default of [`Self::get_recovery_timeout`].
+    pub recovery_timeout_ms: Option<u32>,
 }
 
 crate::define_layout!(Terms {
@@ -93,13 +95,14 @@ crate::define_layout!(Terms {
         program [],
     added: [
         upgrade,
+        recovery_timeout_ms,
     ],
 });
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct End {
     pub height: Height,
-    /// True if no final checkpoint arrived, so that uncommitted transactions were rolled back.
+    /// True if no final checkpoint arrived. Only a recovery can then commit the remaining transactions.
     pub is_reverted: bool,
     pub reason: EndReason,
     pub continuation: Continuation,
@@ -117,12 +120,30 @@ pub enum EndReason {
     ProgramFailed,
 }
 
-/// What follows an ended delegation. Only `Resumable` can still change.
+/// What follows an ended delegation. Only `Resumable` and `Recoverable` can still change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Continuation {
     Resumable,
     Successor(Assignment),
     Terminal(Outcome),
+    /// Resumable, and its uncommitted transactions have no outcome yet: see [`crate::RecoveryOffer`].
+    Recoverable,
+    /// This successor consists of one final checkpoint with all of the delegation's transactions.
+    /// It has inherited the slots' counts and epochs.
+    Recovered(Assignment),
+}
+
+impl Continuation {
+    pub fn is_resumable(&self) -> bool {
+        matches!(self, Self::Resumable | Self::Recoverable)
+    }
+
+    pub fn get_successor(&self) -> Option<Assignment> {
+        match *self {
+            Self::Successor(successor) | Self::Recovered(successor) => Some(successor),
+            _ => None,
+        }
+    }
 }
 
 /// How a name ended. Each name has exactly one.
@@ -250,7 +271,7 @@ pub struct Placement {
 impl DelegationInfo {
     /// Whether it is resumable, was not revoked, and its name has committed no transaction.
     pub fn is_unstarted(&self) -> bool {
-        matches!(self.end, Some(End { continuation: Continuation::Resumable, .. }))
+        self.end.as_ref().is_some_and(|end| end.continuation.is_resumable())
             && self.revoke_height.is_none()
             && self.committed_sequence == Sequence(0)
     }

@@ -109,6 +109,9 @@ pub enum LeaseEvent {
         height: Height,
     },
     RevokeWithdrawn(DelegationNumber),
+    RecoveryOffered(Box<crate::RecoveryOffer>),
+    /// The offer with this reserved number is void. One that commits gets `Ended` instead.
+    RecoveryClosed(DelegationNumber),
 }
 
 /// The bytes by which a lease's delegations may exceed their committed values.

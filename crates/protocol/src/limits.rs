@@ -98,6 +98,10 @@ pub const RECEIPT_RETENTION_BLOCKS: u64 = 750;
 pub const MAX_DURATION_BLOCKS: u64 = 1_512_000;
 /// A resumable delegation is abandoned after this many blocks: 10 minutes.
 pub const RESUMABLE_BLOCKS: u64 = 1500;
+/// A delegation is recoverable for at most this long after its revert, whatever its timeout.
+pub const MAX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+/// The default with a standby. Without one it is 0, so that nothing delays a dead executor's rollback.
+pub const STANDBY_RECOVERY_TIMEOUT: Duration = Duration::from_secs(8);
 /// What a quota is charged for a delegated record, besides its value and twice its key.
 pub const DELEGATED_RECORD_BYTES: usize = 64;
 /// Ended delegations and their outcomes stay queryable for this many blocks: 24 hours.

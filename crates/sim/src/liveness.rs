@@ -88,7 +88,8 @@ pub fn describe_unfinished_work(world: &World) -> Option<String> {
         Program::Executor(node) => {
             let status = node.engine.get_status(Time::ZERO);
             let is_empty = (status.delegation_count, status.value_bytes) == (0, 0)
-                && (status.replica_count, status.replica_bytes) == (0, 0);
+                && (status.replica_count, status.replica_bytes) == (0, 0)
+                && status.retained_count == 0;
             (status.lease.is_none() || !is_empty)
                 .then(|| format!("executor {index} has no lease or is not empty: {status:?}"))
         }

@@ -24,6 +24,7 @@ const RARE_PATHS: &[&str] = &[
     "client.keys_added",
     "client.quota_tightened",
     "client.read_failed",
+    "client.recovering",
     "client.rejected",
     "client.relayed",
     "client.replay_failed",
@@ -105,6 +106,17 @@ const RARE_PATHS: &[&str] = &[
     "upgrade.committed",
     "upgrade.failed",
     "upgrade.inherited",
+    "recovery.after_expiry",
+    "recovery.after_revoke",
+    "recovery.closed_as_final",
+    "recovery.closed_by_abandonment",
+    "recovery.closed_by_successor",
+    "recovery.declined_without_loss",
+    "recovery.timed_out",
+    "recovery.with_key_changes",
+    "recovery.with_new_epochs",
+    "recovery.with_several_writers",
+    "recovery.with_ticks",
 ];
 
 thread_local! {

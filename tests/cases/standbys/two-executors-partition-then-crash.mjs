@@ -1,5 +1,5 @@
-// P6: with two executors, one is cut from the other, and is killed `--delay-ms` (2000) later. Only that executor fails.
-// Each is the primary of five matches. --control kills it without the cut.
+// P6: with two executors, one is cut from the other, and is killed `--delay-ms` (2000) later. Each is the
+// primary of five matches. Those of the survivor must not revert. --control kills it without the cut.
 import { getOption, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { startMatches, summarizeMatches } from "../support/bridge-matches.mjs";
@@ -28,6 +28,8 @@ await runCase(async () => {
     ),
   ]);
   await sleep(15000);
-  const { revertedCount, text } = summarizeMatches(matches);
+  const { revertedCount, text } = summarizeMatches(
+    matches.filter(({ key }) => isControl || key.startsWith(`${healthy.name}/`)),
+  );
   return { hasPassed: revertedCount === 0, message: text };
 });

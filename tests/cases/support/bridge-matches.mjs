@@ -1,6 +1,6 @@
 /** Simple matches that write one record at a fixed rate, for the scripts that show one bug each. */
 import { randomBytes } from "node:crypto";
-import { Transaction, getTime, waitUntil } from "./case.mjs";
+import { Transaction, describeResult, getTime, settle, waitUntil } from "./case.mjs";
 import { fetchJson } from "./http.mjs";
 
 /** Resolves once every match is open, and has its standby if `options.standby` is set. */
@@ -60,6 +60,20 @@ export function summarizeMatches(matches) {
   const maxWaitSeconds = Math.max(...matches.map((match) => match.maxWaitSeconds));
   const text = `${revertedCount} of ${matches.length} matches reverted${causes && ` (${causes})`}, ${rolledBackCount} applied transactions rolled back, longest wait ${maxWaitSeconds.toFixed(1)} s`;
   return { reverts, revertedCount, rolledBackCount, maxWaitSeconds, text };
+}
+
+/** Stops the writes, and passes if a new transaction of each match commits and none was rolled back. */
+export async function checkNoLoss(matches, timeoutMs) {
+  for (const match of matches) clearInterval(match.timer);
+  const commitMarker = async ({ handle, key }) =>
+    (await handle.apply(new Transaction().put(key, "end"))).committed;
+  const result = await settle(Promise.all(matches.map(commitMarker)), timeoutMs);
+  const { reverts, rolledBackCount, text } = summarizeMatches(matches);
+  const isRecovered = ({ continuation }) => continuation.type === "recovered";
+  return {
+    hasPassed: "value" in result && rolledBackCount === 0 && reverts.every(isRecovered),
+    message: `${text}; ${reverts.filter(isRecovered).length} recoveries; the last commits: ${"value" in result ? "done" : describeResult(result)}`,
+  };
 }
 
 /** Returns the ID of each executor's lease, by executor name. */

@@ -65,6 +65,7 @@ async Task<object> RunCommandAsync(string[] words)
                 AutoResume = options.ContainsKey("auto_resume") ? true : null,
                 Standby = options.ContainsKey("standby"),
                 Reassign = options.ContainsKey("reassign"),
+                RecoveryTimeout = options.TryGetValue("recovery_ms", out var recoveryMs) ? TimeSpan.FromMilliseconds(int.Parse(recoveryMs)) : null,
                 Replay = options.ContainsKey("replay"),
                 Subscribe = options.ContainsKey("subscribe"),
             })).Number;

@@ -302,6 +302,17 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
       assert.equal(await run(`apply game add:${key}:1`), "2");
     });
 
+    addCase(
+      `${sdk} reports a recovery until its timeout, and then the rollback`,
+      async (context) => {
+        const [run, key] = [await startOwner(context, sdk), `${sdk}/recovery`];
+        await startMatch(run, key, "recovery_ms=8000");
+        await waitForKill();
+        while ((await run("event game connection")) !== "recovering");
+        assert.equal(await run("event game rolled_back"), `1 ${toInteger(1)}`);
+      },
+    );
+
     addCase(`${sdk} replays what was not committed`, async (context) => {
       const [run, key] = [await startOwner(context, sdk), `${sdk}/replay`];
       await startMatch(run, key, "replay");

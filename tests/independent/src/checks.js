@@ -18,6 +18,7 @@ import {
   checkHandleContinuity,
   checkImpairedRoutes,
   checkReassignment,
+  checkRecoveries,
   checkReplicas,
   checkStandbys,
   listImpairments,
@@ -29,10 +30,12 @@ const getCount = ({ marks }, { index }) => Number(marks[index] ?? 0);
 const isOnExecutor = ({ kind }) => kind === "apply" || kind === "finish";
 const isCommitted = ({ result }) => result?.code === "committed";
 
-/** Whether the delegation that acknowledged a transaction also committed it, if that is known. */
+/** Whether the delegation that acknowledged a transaction, or its recovery, committed it, if known. */
 function isInCheckpoint(history, { applied }) {
   const delegation = history.delegationsByNumber.get(applied?.delegation);
-  if (delegation && applied.isSequenceExact) return applied.sequence <= delegation.sequence;
+  if (delegation && applied.isSequenceExact) {
+    return applied.sequence <= history.getKeptSequence(delegation);
+  }
 }
 
 function countApplied(history, snapshot, name) {
@@ -83,6 +86,7 @@ function* checkRollbacks(history) {
   for (const t of history.transactions.filter((t) => isInCheckpoint(history, t) === false)) {
     const delegation = history.delegationsByNumber.get(t.applied.delegation);
     if (delegation.state === "returned") yield ["a hand-back lost a transaction", t, delegation];
+    if (delegation.recovered) yield ["a recovery lost a transaction", t, delegation];
   }
 }
 
@@ -386,7 +390,10 @@ function* checkSlotHolders(history) {
     for (const holder of holdersByName.get(name)) {
       const { code, index, source } = holder;
       const delegation = history.delegationsByNumber.get(holder.delegation);
-      const isKept = delegation?.state === "returned" || holder.sequence <= delegation?.sequence;
+      const isKept =
+        delegation?.state === "returned" ||
+        delegation?.recovered ||
+        holder.sequence <= delegation?.sequence;
       const expectedCount = Number(code === "committed" || (code === "applied" && isKept));
       const isUnknown = source === "cli" && code === "outcome_unknown";
       if (!isUnknown && counts[index] !== expectedCount) {
@@ -482,6 +489,7 @@ function summarizeHistory(history) {
       ({ fault, primary }) =>
         `${fault.nodes[0] === primary ? "primary" : "standby"} ${fault.action}`,
     ),
+    recoveryCount: history.delegations.filter(({ recovered }) => recovered).length,
     reassignmentCount: history.delegations.filter((d) => d.reassign && d.reason === "lease_expired")
       .length,
     impairments: countBy([...listImpairments(history)], ({ impairment }) => impairment.route),
@@ -594,6 +602,7 @@ export const CHECKS = {
   replicas: checkReplicas,
   "handle continuity": checkHandleContinuity,
   reassignment: checkReassignment,
+  recoveries: checkRecoveries,
   "impaired routes": checkImpairedRoutes,
   forwarding: checkForwarding,
   budget: checkBudget,

@@ -148,8 +148,8 @@ export function* checkPrograms(history) {
       if (call.code === "committed" && call.reply && call.reply !== expectedReply) {
         yield [`expected the reply "${expectedReply}"`, call];
       }
-      const state = history.delegationsByNumber.get(call.delegation)?.state;
-      if (state && call.code !== "committed" && state !== "reverted") {
+      const { state, recovered } = history.delegationsByNumber.get(call.delegation) ?? {};
+      if (state && call.code !== "committed" && (state !== "reverted" || recovered)) {
         yield ["an applied input was lost without a revert", call];
       }
     }

@@ -84,6 +84,16 @@ export class History {
     return Number(this.readsByTable.get(table).at(-1)?.marks[index] ?? 0);
   }
 
+  /** The successor that committed all that the reverted `delegation` had applied, if there is one. */
+  findRecovery({ name, number, recovered }) {
+    if (recovered) return this.allDelegationsByName.get(name).find((d) => d.number > number);
+  }
+
+  /** The highest sequence of `delegation` that the ledger has, after a recovery too. */
+  getKeptSequence(delegation) {
+    return (this.findRecovery(delegation) ?? delegation).sequence;
+  }
+
   /** The last sample of the primaries and standbys before `time`. */
   getPlacement(time) {
     const placements = this.getEvents("placement");

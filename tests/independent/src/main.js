@@ -141,7 +141,13 @@ async function runCluster(cluster, recordEvent, options, context) {
   const sockets = new Set();
   Object.assign(context, await createClients(cluster, sockets), {
     ...{ cluster, recordEvent, seed: options.seed, profile: `${cluster.directory}/audit.toml` },
-    ...{ tableCount: options.tables, tables: [], currentTables: [], outcomeCursor: 0 },
+    ...{
+      matches: options.matches,
+      tableCount: options.tables,
+      tables: [],
+      currentTables: [],
+      outcomeCursor: 0,
+    },
   });
   const recordFailure = (error) =>
     recordEvent("failure", { message: error.stack, cause: error.cause?.message });

@@ -11,6 +11,7 @@ export const RECOVERY_TERMS = [
   { standby: true },
   { standby: true },
   { standby: true, reassign: true },
+  { recoveryTimeoutMs: 20000 },
 ];
 
 /** Repeats `delegate` until it has a definite result. Returns no handle if it was refused or ended. */

@@ -183,21 +183,24 @@ export async function recordFinalState(context) {
     }
   };
   await Promise.all(cluster.ledgerNodes.map(readNode));
-  let nextNumber = 1;
+  // A recovery that does not commit leaves its number unused, so a missing number is not the end.
+  const maxGap = context.matches + 1000;
+  let [nextNumber, highestNumber] = [1, 0];
   const readDelegations = async ({ http }) => {
-    for (;;) {
+    while (nextNumber <= highestNumber + maxGap) {
       const url = `${http}/v1/delegations/${nextNumber++}`;
       const body = await waitUntil(url, 60000, async () => {
         const response = await fetch(url);
         const body = await response.json();
         return (response.ok || response.status === 404) && body;
       });
-      if (body.error) return;
-      const { number, origin, name, executor, state, reason, reassign } = body;
+      if (body.error) continue;
+      const { number, origin, name, executor, state, reason, reassign, recovered } = body;
+      highestNumber = Math.max(highestNumber, number);
       const { start_height: startHeight, ended_height: endedHeight } = body;
       const progress = { startHeight, endedHeight, sequence: body.committed_sequence };
       const identity = { number, origin, name, executor, reassign };
-      recordEvent("delegation", { ...identity, state, reason, ...progress });
+      recordEvent("delegation", { ...identity, state, reason, recovered, ...progress });
     }
   };
   await Promise.all(Array.from({ length: 20 }, (_, i) => readDelegations(cluster.voters[i % 5])));

@@ -1,4 +1,4 @@
-/** The checks of standbys, drains, replicas, reassignment and impaired routes. They yield what `checks.js` does. */
+/** The checks of standbys, drains, replicas, reassignment, recovery and impaired routes. They yield what `checks.js` does. */
 import { groupBy, isActiveAt, isExpired, listPairs, RESERVATION_BLOCKS } from "./history.js";
 
 const BLOCK_INTERVAL_MS = 400;
@@ -125,6 +125,8 @@ export function* checkReassignment(history) {
   for (const delegations of history.allDelegationsByName.values()) {
     for (const [index, delegation] of delegations.entries()) {
       const { name, endedHeight, state, reason } = delegation;
+      // The ledger does not reassign a delegation while its executor uploads a recovery.
+      if (delegation.recovered) continue;
       const delay = delegations[index + 1]?.startHeight - endedHeight;
       if (state === "reverted" && reason === "revoked" && delay === 0) {
         yield ["reassigned after a revoke", delegation];
@@ -140,6 +142,27 @@ export function* checkReassignment(history) {
       const write = history.transactionsByTable.get(name.split("/")[1]).find(isBetween);
       if (write) yield ["a direct write preceded the successor", delegation, write];
     }
+  }
+}
+
+/** A recovery starts and ends in one block, and never follows a write. */
+export function* checkRecoveries(history) {
+  for (const delegation of history.delegations.filter(({ recovered }) => recovered)) {
+    const { name, state, executor, endedHeight } = delegation;
+    const recovery = history.findRecovery(delegation);
+    const isWellFormed =
+      state === "reverted" &&
+      recovery?.executor === executor &&
+      recovery.startHeight === recovery.endedHeight &&
+      recovery.sequence >= delegation.sequence;
+    if (!isWellFormed) {
+      yield ["expected a successor that ends where it starts", delegation, recovery];
+      continue;
+    }
+    const isBetween = ({ kind, result }) =>
+      kind === "direct" && result?.height > endedHeight && result.height < recovery.startHeight;
+    const write = history.transactionsByTable.get(name.split("/")[1]).find(isBetween);
+    if (write) yield ["a recovery overwrote a direct write", delegation, write];
   }
 }
 

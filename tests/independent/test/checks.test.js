@@ -291,6 +291,7 @@ const ALTERATIONS = [
     (e) => Object.assign(e.rollback, { marks: "1", sequence: 0 }),
   ],
   ["P1 rollbacks", "hand-back", (e) => (e.first.state = "returned")],
+  ["P1 rollbacks", "a recovery lost", (e) => ([e.first.recovered, e.second.sequence] = [true, 1])],
   ["P1 replay", "without `replayed`", (e) => delete e.replayed],
   ["P1 replay", "not replayed", (e) => (e.result2.code = "rolled_back")],
   [
@@ -390,6 +391,15 @@ const ALTERATIONS = [
     "reassignment",
     "after a revoke",
     (e) => ([e.first.reason, e.second.startHeight] = ["revoked", 3]),
+  ],
+  ["recoveries", "ends where it starts", (e) => (e.first.recovered = true)],
+  [
+    "recoveries",
+    "overwrote",
+    (e) => {
+      e.first.recovered = true;
+      Object.assign(e.second, { executor: e.first.executor, startHeight: 8, endedHeight: 8 });
+    },
   ],
   ["impaired routes", "healthy match", (e) => (e.route.endedHeight = 5)],
   [

@@ -154,8 +154,10 @@ impl Generator<'_> {
             fault_index.is_some() && self.faults.find_active_fault(name) == fault_index
         };
         let executor = session.iterate_executors().find(is_faulted).unwrap_or(&session.executor);
-        // The records of a match that another executor takes over never become writable.
-        let may_sample = may_sample && !group.standby && !group.reassign;
+        // The records of a match that another executor takes over never become writable, and a
+        // probe's write would close a recovery.
+        let is_recoverable = group.recovery_timeout_s.is_some_and(|timeout_s| timeout_s > 0.0);
+        let may_sample = may_sample && !group.standby && !group.reassign && !is_recoverable;
         let is_sampled =
             may_sample && !self.is_stopping && session.is_open() && game.ended_at.is_none();
         if let Some(handle) = session.get_owner_handle() {
@@ -211,9 +213,14 @@ impl Generator<'_> {
     }
 
     /// The latest delegation was reverted, revoked or moved. Its session is still active.
-    pub(super) fn handle_unplanned_end(&mut self, id: MatchId, is_reverted: bool) {
+    pub(super) fn handle_unplanned_end(
+        &mut self,
+        id: MatchId,
+        is_reverted: bool,
+        is_recovered: bool,
+    ) {
         match is_reverted {
-            true => self.notice_interruption(id, self.defers_resumes()),
+            true => self.notice_interruption(id, self.defers_resumes() && !is_recovered),
             false => self.notice_move(id),
         }
         self.set_deferred_resume(id, true);
@@ -228,6 +235,7 @@ impl Generator<'_> {
             if is_same { interruption.key.began_at } else { self.now - self.now % KEY_RESOLUTION };
         let totals = self.output.statistics.get_interruption_mut(&session.executor, began_at);
         totals.reverted_delegations += 1;
+        totals.recovered_reverts += u64::from(is_recovered);
         totals.latest_revert_at = Some(self.now);
         session.lossless_revert = Some(LosslessRevert {
             key: InterruptionKey { executor: session.executor.clone(), began_at },

@@ -138,6 +138,8 @@ pub struct Session {
     pub kept_sequence: Option<u64>,
     /// The latest revert, until a writer reports a rollback or a replay.
     pub lossless_revert: Option<LosslessRevert>,
+    /// The last delegation that ended was reverted and then recovered.
+    pub is_recovered: bool,
     pub records: Arc<[RecordId]>,
     pub keys: KeyList,
     /// Records that are not reused: another match took them, or their value is unknown.

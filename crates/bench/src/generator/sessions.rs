@@ -10,7 +10,9 @@ use leasehold_client::{
     self as client, Client, Delegation, Error, HandleBuilder, KeySet, Rule, State, TokenOptions,
 };
 use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
-use leasehold_protocol::{self as protocol, DelegationInfo, EndReason, Placement, ProgramHash};
+use leasehold_protocol::{
+    self as protocol, Continuation, DelegationInfo, EndReason, Placement, ProgramHash,
+};
 
 use super::Generator;
 use super::matches::{Match, MatchId, Session, Writer, parse_tag, to_tag};
@@ -83,6 +85,7 @@ impl Generator<'_> {
             executor: Arc::default(),
             standby: None,
             lossless_revert: None,
+            is_recovered: false,
             timer: Default::default(),
             kept_sequence: None,
             records: records.into(),
@@ -133,6 +136,9 @@ impl Generator<'_> {
             .events(&self.stream, to_tag(lineage, 0));
         if let Some(units) = game.session.as_ref().and_then(|session| session.units.as_ref()) {
             builder = builder.prefix(&units.prefix);
+        }
+        if let Some(timeout_s) = group.recovery_timeout_s {
+            builder = builder.recovery_timeout(Duration::from_secs_f64(timeout_s));
         }
         if group.private_fraction > 0.0 {
             builder = builder.private(plan.format_private_prefix(game.group));
@@ -459,11 +465,13 @@ impl Generator<'_> {
         }
         (session.delegation, session.is_active) = (delegation, true);
         session.executor = started.executor.as_str().into();
-        let lineage = session.lineage;
+        let (lineage, is_recovery) = (session.lineage, session.is_recovered);
         self.record_session_event(id, Event::Resumed { lineage, delegation, height: height.0 });
         self.set_standby(id, None);
-        self.set_deferred_resume(id, false);
-        self.interrupt_if_faulted(id);
+        if !is_recovery {
+            self.set_deferred_resume(id, false);
+            self.interrupt_if_faulted(id);
+        }
     }
 
     fn set_standby(&mut self, id: MatchId, standby: Option<Arc<str>>) {
@@ -546,8 +554,11 @@ impl Generator<'_> {
         let (Some(session), Some(end)) = (session, &info.end) else { return };
         let lineage = session.lineage;
         session.lossless_revert = None;
-        if end.reason != EndReason::Finished {
-            self.handle_unplanned_end(id, end.is_reverted);
+        let is_recovered = matches!(end.continuation, Continuation::Recovered(_));
+        // A recovery's successor ends as moved, but its interruption belongs to the revert.
+        let is_recovery = std::mem::replace(&mut session.is_recovered, is_recovered);
+        if end.reason != EndReason::Finished && !is_recovery {
+            self.handle_unplanned_end(id, end.is_reverted, is_recovered);
         }
         if let Some(session) = self.get_session_mut(id) {
             (session.is_active, session.kept_sequence) = (false, Some(sequence.0));
@@ -564,7 +575,14 @@ impl Generator<'_> {
         let (height, sequence) = (end.height.0, sequence.0);
         self.record_session_event(
             id,
-            Event::Ended { lineage, delegation, height, sequence, reserved_block_count },
+            Event::Ended {
+                lineage,
+                delegation,
+                height,
+                sequence,
+                reserved_block_count,
+                is_recovered,
+            },
         );
     }
 

@@ -73,6 +73,7 @@ fn describe_effects(start: Nanos, effects: &Interruption) -> Value {
         "reverts": effects.reverted_delegations,
         "unrecovered_reverts": effects.unrecovered_reverts,
         "protected_reverts": effects.protected_reverts,
+        "recovered_reverts": effects.recovered_reverts,
         "reverted_ticks": effects.reverted_ticks,
         "lost_ticks": effects.lost_ticks,
         "confirmed_probes": effects.confirmed_probes,

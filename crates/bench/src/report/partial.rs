@@ -79,6 +79,9 @@ pub struct Interruption {
     /// Those of them that had a standby when the interruption began.
     #[serde(default)]
     pub protected_reverts: u64,
+    /// The reverted delegations whose executor committed all that it had applied afterwards.
+    #[serde(default)]
+    pub recovered_reverts: u64,
     pub latest_revert_at: Option<Nanos>,
     /// The earliest ack among the measured ticks that were rolled back or replayed.
     pub earliest_reverted_ack_at: Option<Nanos>,
@@ -104,6 +107,7 @@ impl Interruption {
         self.reverted_delegations += other.reverted_delegations;
         self.unrecovered_reverts += other.unrecovered_reverts;
         self.protected_reverts += other.protected_reverts;
+        self.recovered_reverts += other.recovered_reverts;
         self.latest_revert_at = self.latest_revert_at.max(other.latest_revert_at);
         self.earliest_reverted_ack_at =
             self.earliest_reverted_ack_at.into_iter().chain(other.earliest_reverted_ack_at).min();

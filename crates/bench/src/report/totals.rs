@@ -107,7 +107,7 @@ impl Totals {
         self.reverted_ticks += interruption.reverted_ticks;
         let cause = exclusions.find_cause(executor, began_at, revert_count > 0);
         if !cause.is_some_and(Fault::permits_reverts) {
-            self.healthy_reverts += revert_count;
+            self.healthy_reverts += revert_count - interruption.recovered_reverts;
         }
         if let Some(fault) = cause {
             return self.fault_effects.entry(fault.start).or_default().merge(interruption);

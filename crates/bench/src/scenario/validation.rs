@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use leasehold_checker::ClientShape;
 use leasehold_cluster::{MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
 use leasehold_config::InvalidKey;
-use leasehold_protocol::limits::{MAX_RECORD_BYTES, MAX_RECORDS, MAX_WEIGHT, VOTER_COUNT};
+use leasehold_protocol::limits::{
+    MAX_RECORD_BYTES, MAX_RECORDS, MAX_RECOVERY_TIMEOUT, MAX_WEIGHT, VOTER_COUNT,
+};
 use leasehold_skirmish::rules::UNIT_BYTES;
 
 use super::{Action, MatchGroup, Scenario, ScenarioEvent, Target};
@@ -112,6 +114,10 @@ fn validate_group(
     table.check_value("skew", group.skew, SKEW)?;
     table.check_value("update_bytes", group.update_bytes, 1..=u32::MAX)?;
     table.check_value("checkpoint_interval_s", group.checkpoint_interval_s, POSITIVE_SECONDS)?;
+    if let Some(timeout_s) = group.recovery_timeout_s {
+        let range = 0.0..=MAX_RECOVERY_TIMEOUT.as_secs_f64();
+        table.check_value("recovery_timeout_s", timeout_s, range)?;
+    }
     table.check_value("weight", group.weight, 1..=MAX_WEIGHT)?;
     table.check_value("owner_count", group.owner_count, 1..=10_000)?;
     table.check_value("overlap_fraction", group.overlap_fraction, FRACTION)?;

@@ -64,6 +64,10 @@ pub struct DelegateArguments {
     /// If the executor's lease expires, continue on another one before anyone can write the keys.
     #[arg(long)]
     reassign: bool,
+    /// How long after a revert the executor may take to return and commit what it had applied, up
+    /// to 5m [default: 0s, or 8s with --standby]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    recovery_timeout: Option<Duration>,
     /// Run this program on the executor: a hash that `program deploy` printed.
     #[arg(long, value_name = "HASH")]
     program: Option<leasehold_protocol::ProgramHash>,
@@ -166,6 +170,9 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .standby(arguments.standby)
         .reassign(arguments.reassign)
         .weight(arguments.weight);
+    if let Some(timeout) = arguments.recovery_timeout {
+        builder = builder.recovery_timeout(timeout);
+    }
     if let Some(hash) = arguments.program {
         builder = builder.program(hash, arguments.tick);
     }
@@ -308,6 +315,8 @@ pub fn format_state(delegation: &Delegation) -> String {
         delegation.reason.as_ref().map(format_variant),
         delegation.resumable.then(|| "resumable".to_owned()),
         delegation.reserved.then(|| "being reassigned".to_owned()),
+        delegation.recoverable.then(|| "recoverable".to_owned()),
+        delegation.recovered.then(|| "recovered".to_owned()),
         delegation.successor.map(|number| format!("continued by delegation {number}")),
     ];
     details.into_iter().flatten().collect::<Vec<_>>().join(", ")

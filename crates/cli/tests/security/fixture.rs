@@ -92,6 +92,7 @@ impl Fixture {
             weight: 1,
             has_standby: false,
             reassigns: false,
+            recovery_timeout_ms: None,
             prefixes: Default::default(),
             temporary: Default::default(),
             private_prefixes: Default::default(),

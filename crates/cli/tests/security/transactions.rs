@@ -78,6 +78,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         zone: None,
         utilization_percent: 0,
         versions: Default::default(),
+        first_lease: None,
     });
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?

@@ -5,7 +5,8 @@ use std::time::Instant;
 use anyhow::Result;
 use leasehold_client::{Error, Transaction};
 use leasehold_cluster::{NodeId, Proxies};
-use leasehold_protocol::{EndReason, Height};
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_UPLOAD_STALL_BLOCKS};
+use leasehold_protocol::{Continuation, EndReason, Height};
 
 use crate::support::*;
 
@@ -31,6 +32,12 @@ async fn check_rollback<T>(
     let (fault_time, _fault) = (Instant::now(), inject()?);
     for game in [&victims.all[0], &victims.all[9]] {
         system.confirm_writable(game.get_counter_key(), fault_time).await?;
+    }
+    // An executor that keeps its lease tries a recovery until its upload has stalled for this long.
+    let deadline = system.client.get_height().await? + MAX_UPLOAD_STALL_BLOCKS + 15;
+    let number = victims.all[1].handle.get_number();
+    while system.wait_for_end(number).await?.1.continuation == Continuation::Recoverable {
+        assert!(system.wait_for_blocks(1).await? < deadline, "the recovery was not declined");
     }
     let victims = victims.stop_after_rollback().await?;
     bystanders?.stop_without_reverts().await?;
@@ -103,7 +110,8 @@ fn revokes_without_loss_from_an_executor_that_renews_but_serves_no_client() {
 
 #[test]
 fn rolls_back_when_an_executor_renews_but_neither_serves_nor_hands_back() {
-    run_system(
+    run_system_for(
+        BLOCK_TIME * MAX_UPLOAD_STALL_BLOCKS as u32,
         |options| options.proxies = Proxies::ALL,
         async |system| {
             let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;

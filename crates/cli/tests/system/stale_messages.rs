@@ -209,6 +209,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         zone: None,
         utilization_percent: 0,
         versions: Default::default(),
+        first_lease: None,
     });
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use leasehold_cluster::{ClusterOptions, NodeId, Proxies};
+use leasehold_protocol::Continuation;
 
 use crate::support::*;
 
@@ -86,6 +87,30 @@ fn survives_a_paused_primary_that_returns() {
 fn survives_a_primary_that_is_cut_off_from_the_ledger() {
     run_system(add_executor_and_proxies, async |system| {
         check_failover(system, 0, |node| system.isolate_from_ledger(node)).await
+    });
+}
+
+#[test]
+fn recovers_every_tick_after_all_executors_have_lost_their_leases() {
+    run_system(add_executor_and_proxies, async |system| {
+        let matches = start_matches(system).await?;
+        wait_for_protection(system, &matches, &[]).await?;
+        let numbers = Vec::from_iter(matches.all.iter().map(|game| game.handle.get_number()));
+        let isolate = |index| system.isolate_from_ledger(NodeId::Executor(index));
+        let faults = (0..3).map(isolate).collect::<Result<Vec<_>>>()?;
+        for &number in &numbers {
+            assert!(system.wait_for_end(number).await?.1.is_reverted);
+        }
+        drop(faults);
+        matches.wait_for_progress().await?;
+        for game in matches.stop().await? {
+            assert_eq!(game.get_progress().rolled_back_count, 0);
+        }
+        for number in numbers {
+            let continuation = system.wait_for_end(number).await?.1.continuation;
+            assert!(matches!(continuation, Continuation::Recovered(_)), "{continuation:?}");
+        }
+        Ok(())
     });
 }
 

@@ -40,6 +40,9 @@ impl Handle {
         let mut needs_tick = true;
         match &self.phase {
             Phase::Delegating | Phase::Closed(_) => return false,
+            _ if let Some(info) = self.recoverable.clone() => {
+                self.advance_recoverable(context, &info)
+            }
             Phase::Locating { .. } => self.start_poll(context),
             &Phase::Active { assignment, .. } => {
                 needs_tick = self.advance_active(context, assignment)
@@ -188,6 +191,9 @@ impl Handle {
             (Continuation::Resumable, Startup::Pending { .. }) if self.get_idle_end().is_some() => {
                 self.close(context, Error::Ended(info));
             }
+            (Continuation::Recoverable | Continuation::Recovered(_), _) => {
+                unreachable!("a handle does not leave a delegation before its recovery is decided")
+            }
             (Continuation::Resumable, _) => {
                 if self.get_idle_end().is_some() {
                     self.reject_waiting_calls(context, &Error::Ended(info.clone()));
@@ -214,7 +220,7 @@ impl Handle {
     }
 
     /// Closes a handle none of whose transactions may still commit.
-    fn advance_closing(&mut self, context: &mut Context) {
+    pub(super) fn advance_closing(&mut self, context: &mut Context) {
         if self.outcomes.is_recovering() {
             self.outcomes.recovery = Recovery::RollbackToCheckpoint;
             self.start_fetch(context, Query::Checkpoint(self.outcomes.delegation));

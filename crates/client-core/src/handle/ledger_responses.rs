@@ -55,7 +55,7 @@ impl Handle {
             Response::Polled(Some((height, info))) => self.handle_poll(context, height, info),
             Response::Fetched(Some((height, answer))) => self.handle_fetch(context, height, answer),
             Response::Polled(None) | Response::Fetched(None) => {}
-            Response::Resumed(result) => self.handle_resumed(result),
+            Response::Resumed(result) => self.handle_resumed(now, result),
             Response::RevokeFailed(error) => self.handle_revoke_failure(context, error),
             Response::ReportTooLarge => requests.report_at = Time::ZERO,
         }
@@ -82,10 +82,14 @@ impl Handle {
         if let Some(confirmation) = self.requests.pending_confirmation {
             self.requests.confirmation = confirmation;
         }
-        // After the end, a revoke can only cancel a reservation. The handle sends no resume until a
-        // poll shows that reservation as ended, and with it the final `revoke_height`.
+        let is_recoverable =
+            |info: &&DelegationInfo| get_continuation(info) == Some(&Continuation::Recoverable);
+        self.recoverable = info.as_ref().filter(is_recoverable).cloned().map(Arc::new);
+        // After the end, a revoke can only cancel a reservation or a recovery. The handle sends no
+        // resume until a poll shows those as ended, and with them the final `revoke_height`.
         if self.calls.is_revoke_uncertain
             && let Some(DelegationInfo { end: Some(_), revoke_height, .. }) = &info
+            && self.recoverable.is_none()
         {
             self.calls.has_revoked = revoke_height.is_some();
         }
@@ -112,14 +116,20 @@ impl Handle {
                 self.public = info.public.clone();
                 match get_continuation(&info) {
                     None => self.start_delegation(context, info.assignment),
-                    Some(Continuation::Successor(successor)) if !is_exact => {
+                    Some(
+                        Continuation::Successor(successor) | Continuation::Recovered(successor),
+                    ) if !is_exact => {
                         self.start_locating(successor.number, false);
+                    }
+                    Some(Continuation::Recoverable) => {
+                        self.phase = Phase::Locating { is_exact: false };
+                        self.requests.raise_poll_height(height + 1);
                     }
                     Some(Continuation::Resumable) => self.phase = Phase::Ended(Arc::new(info)),
                     Some(_) => self.close(context, Error::Ended(Arc::new(info))),
                 }
             }
-            (Phase::Active { .. }, Some(info)) => self.handle_progress(context, info),
+            (Phase::Active { .. }, Some(info)) => self.handle_progress(context, height, info),
             (Phase::Ended(known), Some(info)) => {
                 if get_continuation(known) == Some(&Continuation::Resumable) && info.end.is_some() {
                     self.phase = Phase::Ended(Arc::new(info));
@@ -130,7 +140,12 @@ impl Handle {
     }
 
     /// Classifies transactions by the ledger's state of a delegation that was thought active.
-    fn handle_progress(&mut self, context: &mut Context, info: DelegationInfo) {
+    fn handle_progress(
+        &mut self,
+        context: &mut Context,
+        poll_height: Height,
+        info: DelegationInfo,
+    ) {
         self.requests.is_revoked = info.revoke_height.is_some();
         if let Some(group) = info.group {
             self.follow_primary(context, (group.id, group.term), group.primary);
@@ -164,10 +179,16 @@ impl Handle {
         }
         let is_count_final = committed.is_final
             || matches!(self.admission, Admission::Closing { last_sequence: Some(last), .. } if sequence >= last);
-        if info.end.is_some() || (is_count_final && !is_open) {
+        let is_decided = get_continuation(&info).is_some_and(|continuation| {
+            !matches!(continuation, Continuation::Recoverable | Continuation::Recovered(_))
+        });
+        if is_decided || (is_count_final && !is_open) {
             outcomes.pipeline.rewind();
         }
-        let Some(end) = &info.end else { return };
+        if let Some(&Continuation::Recovered(successor)) = get_continuation(&info) {
+            return self.follow_recovery(context, (poll_height, info), successor);
+        }
+        let Some(end) = info.end.as_ref().filter(|_| is_decided) else { return };
         let replay_deadline =
             self.can_replay().then(|| environment.now + self.options.replay_timeout);
         let is_current = self.has_all_updates && self.outcomes.has_seen(sequence);

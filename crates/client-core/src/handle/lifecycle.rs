@@ -70,6 +70,7 @@ impl Handle {
             opened: None,
             has_all_updates: false,
             created: None,
+            recoverable: None,
             private_prefixes: Default::default(),
             public: Default::default(),
             connection_state: ConnectionState::Connected,

@@ -19,6 +19,7 @@ mod outcomes;
 mod ownership;
 mod pipeline;
 mod reads;
+mod recoverable;
 mod requests;
 mod slot;
 mod status;
@@ -70,7 +71,7 @@ enum Phase {
     Locating {
         is_exact: bool,
     },
-    /// The ledger is not known to have ended the delegation.
+    /// The ledger is not known to have decided all of the delegation's transactions.
     Active {
         channel: Channel,
         assignment: Assignment,
@@ -122,6 +123,9 @@ pub(crate) struct Handle {
     has_all_updates: bool,
     /// The delegation that its `Delegate` transaction has created.
     created: Option<DelegationNumber>,
+    /// The last poll, if it found the delegation recoverable. The phase is then `Locating`, or `Active`
+    /// without a channel.
+    recoverable: Option<Arc<DelegationInfo>>,
     private_prefixes: KeyList,
     public: protocol::PublicKeys,
     credential: Credential,

@@ -203,6 +203,16 @@ impl Outcomes {
         }
     }
 
+    /// A replay restores what the application saw only if that consists of the checkpoint at
+    /// `committed_sequence` and this handle's own transactions, with no other writer's in between.
+    pub fn is_replay_complete(&self, committed_sequence: Sequence) -> bool {
+        let seen_sequence = match self.pipeline.get_replay_range() {
+            None => self.seen_sequence.max(committed_sequence),
+            Some(_) => self.seen_sequence,
+        };
+        seen_sequence == committed_sequence + self.pipeline.get_uncommitted_count()
+    }
+
     /// Handles the delegation's end at `committed_sequence`, and chooses the recovery if the
     /// application may have seen state that is lost. `replay_deadline` is `None` without replay.
     pub fn end_delegation(
@@ -218,9 +228,7 @@ impl Outcomes {
                 self.observe_sequence(committed_sequence);
                 self.replay_base = ReplayBase::Unknown(self.delegation);
             }
-            // A replay restores what the application saw only if that consists of the checkpoint
-            // and this handle's own transactions, with no other writer's in between.
-            let is_only_writer = self.seen_sequence == committed_sequence + uncommitted_count;
+            let is_only_writer = self.is_replay_complete(committed_sequence);
             self.recovery = match (self.recovery, replay_deadline.filter(|_| is_only_writer)) {
                 (Recovery::None, Some(deadline)) => Recovery::Replay { deadline },
                 (replay @ Recovery::Replay { .. }, Some(_)) => replay,

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{self as protocol, Assignment, Continuation, DelegationInfo, SigningKey};
+use leasehold_protocol::{
+    self as protocol, Assignment, Continuation, DelegationInfo, SigningKey, Time,
+};
 
 use super::calls::{Call, CallKind};
 use super::lifecycle::get_continuation;
 use super::outcomes::Recovery;
 use super::reads::Reader;
+use super::recoverable::RESUME_REPEAT_DELAY;
 use super::requests::Request;
 use super::{Admission, Credential, Handle, Phase, Startup};
 use crate::core::Context;
@@ -43,8 +46,13 @@ impl Handle {
     /// Whether this handle's `Delegate` has yet to get its match started. Its caller has no handle
     /// to resume with, and a resume loses nothing.
     fn awaits_first_start(&self) -> bool {
-        match (&self.startup, &self.phase) {
-            (Startup::Pending { is_creator: Some(is_creator), .. }, Phase::Ended(info)) => {
+        let info = if let Phase::Ended(info) = &self.phase {
+            Some(info)
+        } else {
+            self.recoverable.as_ref()
+        };
+        match (&self.startup, info) {
+            (Startup::Pending { is_creator: Some(is_creator), .. }, Some(info)) => {
                 *is_creator || info.is_unstarted()
             }
             _ => false,
@@ -177,16 +185,17 @@ impl Handle {
     }
 
     /// After a failure, the next poll finds the reason if the delegation is no longer resumable.
-    pub(super) fn handle_resumed(&mut self, result: Result<Assignment>) {
+    pub(super) fn handle_resumed(&mut self, now: Time, result: Result<Assignment>) {
         if let Err(Error::Refused(_)) = result {
             self.calls.count_request(CallKind::Resume, -1);
         }
-        let Phase::Ended(info) = &mut self.phase else { return };
         match result {
-            Ok(successor) => {
+            Ok(successor) if let Phase::Ended(info) = &mut self.phase => {
                 let end = Arc::make_mut(info).end.as_mut().expect("the delegation has ended");
                 end.continuation = Continuation::Successor(successor);
             }
+            // Only a poll tells whether the resume or a recovery has started that successor.
+            Ok(_) => self.requests.resume = Request::Idle { until: now + RESUME_REPEAT_DELAY },
             Err(error @ Error::Refused(protocol::Error::Unauthorized(_))) => {
                 self.admission.start_closing(error);
             }

@@ -34,6 +34,7 @@ impl Handle {
             _ if matches!(self.startup, Startup::Pending { .. }) => return,
             Phase::Closed(_) => return,
             _ if is_leaving => ConnectionState::Disconnected,
+            _ if self.recoverable.is_some() => ConnectionState::Recovering,
             Phase::Active { channel: channel @ Channel::Open(_), .. } => {
                 match channel.get_condition(&context.executors) {
                     Some(Condition::Healthy) => ConnectionState::Connected,

@@ -8,6 +8,7 @@ mod handles;
 mod orphans;
 mod reachability;
 mod reconnects;
+mod recoverable;
 mod recovery;
 mod requests;
 mod routes;

@@ -30,6 +30,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
             closed_slots: 0,
             has_standby: false,
             reassigns: false,
+            recovery_timeout_ms: None,
             program: None,
             upgrade: Default::default(),
         },

@@ -50,7 +50,8 @@ impl ToValue for Terms {
             let previous_hash = self.upgrade.previous.map(|hash| hash.to_string());
             map! { hash: program.hash.to_string(), previous_hash, tick_ms, tick_ns: program.tick_period_ns, random_seed, fuel: program.fuel_limit }
         });
-        map! { end_height, checkpoint_interval_ms, weight, closed_slots, program }
+        let recovery_timeout_ms = self.get_recovery_timeout().as_millis() as u64;
+        map! { end_height, checkpoint_interval_ms, weight, closed_slots, recovery_timeout_ms, program }
     }
 }
 
@@ -81,6 +82,8 @@ impl ToValue for Continuation {
             Self::Resumable => create_variant("resumable", &()),
             Self::Successor(assignment) => create_variant("successor", assignment),
             Self::Terminal(outcome) => create_variant("terminal", outcome),
+            Self::Recoverable => create_variant("recoverable", &()),
+            Self::Recovered(assignment) => create_variant("recovered", assignment),
         }
     }
 }

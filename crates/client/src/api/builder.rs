@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_protocol::Error as Refusal;
-use leasehold_protocol::limits::{MAX_SLOTS, count_blocks};
+use leasehold_protocol::limits::{MAX_RECOVERY_TIMEOUT, MAX_SLOTS, count_blocks};
 use leasehold_protocol::{
     Access, Body, Delegate, DelegationInfo, DelegationNumber, Effect, KeyList, Placement,
     ProgramHash, ProgramTerms, Remainder, SlotIndex, TemporaryRecords, Token, check_limit,
@@ -43,6 +43,7 @@ pub struct NewDelegation {
     weight: u8,
     has_standby: bool,
     reassigns: bool,
+    recovery_timeout: Option<Duration>,
     program: Option<ProgramTerms>,
     random_seed: Option<u64>,
     fuel_limit: Option<u32>,
@@ -75,6 +76,7 @@ impl Client {
             weight: 1,
             has_standby: false,
             reassigns: false,
+            recovery_timeout: None,
             program: None,
             random_seed: None,
             fuel_limit: None,
@@ -351,6 +353,14 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// How long after a revert the executor may take to return and commit the applied transactions,
+    /// up to 5 minutes. The records are writable meanwhile, and a rollback is reported that much
+    /// later. The default is 0, or 8 s with a [`standby`](Self::standby).
+    pub fn recovery_timeout(mut self, timeout: Duration) -> Self {
+        self.subject.recovery_timeout = Some(timeout);
+        self
+    }
+
     /// Has the executor run a program that this principal has deployed: for each
     /// [`call`](Delegation::call), and once per `tick_period`.
     pub fn program(mut self, hash: ProgramHash, tick_period: Option<Duration>) -> Self {
@@ -415,6 +425,15 @@ impl NewDelegation {
                 "the checkpoint interval of {interval_ms} ms is above {limit} ms"
             ))
         })?;
+        if let Some(timeout) =
+            self.recovery_timeout.filter(|&timeout| timeout > MAX_RECOVERY_TIMEOUT)
+        {
+            return Err(Error::invalid(format!(
+                "the recovery timeout of {} ms is above {} ms",
+                timeout.as_millis(),
+                MAX_RECOVERY_TIMEOUT.as_millis()
+            )));
+        }
         if self.random_seed.is_some() && self.program.is_none() {
             return Err(Error::invalid("random_seed needs a program"));
         }
@@ -437,6 +456,7 @@ impl NewDelegation {
             weight: self.weight,
             has_standby: self.has_standby,
             reassigns: self.reassigns,
+            recovery_timeout_ms: self.recovery_timeout.map(|timeout| timeout.as_millis() as u32),
             program: self.program.map(|terms| ProgramTerms {
                 random_seed: self.random_seed,
                 fuel_limit: self.fuel_limit.unwrap_or(terms.fuel_limit),

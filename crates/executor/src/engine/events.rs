@@ -2,7 +2,8 @@
 
 use leasehold_protocol::wire::{CloseReason, LedgerResponse};
 use leasehold_protocol::{
-    Answer, DelegationNumber, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time, TransactionId,
+    Answer, Continuation, DelegationNumber, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
+    TransactionId,
 };
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
@@ -293,7 +294,8 @@ impl Engine {
                 if let Some(index) = self.delegations.find_index(number) {
                     let has_upgrade = self.delegations[index].terms.upgrade != terms.upgrade;
                     self.delegations.set_terms(index, terms);
-                    if has_upgrade {
+                    // The row of a recovery runs no program.
+                    if has_upgrade && self.delegations[index].offer.is_none() {
                         self.programs.follow_upgrade(&mut self.delegations, index, now);
                         self.channels.replicate_programs(&self.delegations[index]);
                     }
@@ -316,8 +318,16 @@ impl Engine {
             LeaseEvent::Ended { number, end } => {
                 let is_served = self.delegations.find_index(number).is_some();
                 self.counters.reverted_delegations += u64::from(is_served && end.is_reverted);
-                self.remove_delegation(number, &CloseReason::Ended(end));
+                self.recoveries.remove_offer(number);
+                match end.continuation {
+                    Continuation::Recoverable => {
+                        self.retain_delegation(number, &CloseReason::Ended(end), now)
+                    }
+                    _ => drop(self.remove_delegation(number, &CloseReason::Ended(end))),
+                }
             }
+            LeaseEvent::RecoveryOffered(offer) => self.answer_offer(height, offer, now),
+            LeaseEvent::RecoveryClosed(number) => self.remove_offered(number),
             LeaseEvent::Allowances(allowances) => {
                 self.programs.set_owner_count(allowances.owners.len());
                 self.delegations.capacity.set_allowances(&allowances);
@@ -381,6 +391,7 @@ impl Engine {
         self.update_standby(now, Standby::complete_block);
         self.programs.complete_block(now);
         self.voters.transfers.loader.complete_block();
+        self.discard_unoffered();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {
             self.request_moves();
@@ -399,6 +410,7 @@ impl Engine {
             self.prioritize_uploads(now);
             self.end_stalled_delegations(now);
             self.end_stalled_loads(height, now);
+            self.send_declines(height);
         }
     }
 
@@ -457,7 +469,7 @@ impl Engine {
         work_bytes
     }
 
-    /// Drops all state of a lease that has ended on the ledger, and registers another.
+    /// Freezes the state of a lease that has ended on the ledger, and registers another.
     pub(super) fn abandon_lease(&mut self, now: Time) {
         let Some(lease) = self.lease.get_id() else { return };
         let delegation_count = self.delegations.len();
@@ -466,8 +478,9 @@ impl Engine {
         self.counters.reverted_delegations += delegation_count as u64;
         for index in self.delegations.list_indexes() {
             let number = self.delegations[index].assignment.number;
-            self.remove_delegation(number, &CloseReason::Error(Error::LeaseEnded(lease)));
+            self.retain_delegation(number, &CloseReason::Error(Error::LeaseEnded(lease)), now);
         }
+        self.retain_replicas();
         self.leave_groups(now);
         self.lease.abandon_lease();
         self.echoes.forget_lease();

@@ -208,8 +208,13 @@ impl Engine {
         if !members.is_empty() {
             tracing::warn!(group = %id, member_count = members.len(), "the standby has taken over");
         }
+        // A member may have reverted before that, in a block that the feed has yet to deliver.
         for number in members {
-            self.remove_delegation(number, &CloseReason::Error(Error::StaleDelegation(number)));
+            self.retain_delegation(
+                number,
+                &CloseReason::Error(Error::StaleDelegation(number)),
+                now,
+            );
         }
         self.update_standby(now, |standby, context| standby.groups.remove_group(context, id, true));
     }

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | Loading | [`Engine::start_load`] | The loader, whose notice names its group |
 //! | Served | [`Engine::serve_delegation`] | The table, and the loader while it reads an addition or a promoted base |
+//! | Retained | [`Engine::retain_delegation`] | `Recoveries`, until an offer returns it to the table |
 //! | Gone | [`Engine::remove_delegation`] | Nothing |
 //!
 //! A delegation can return, so its number and its index do not identify one stay. Timers and

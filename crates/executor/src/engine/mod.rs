@@ -8,6 +8,7 @@
 //! | `Turn` | One connection's requests, while they are handled |
 //! | `Standby` | The groups that this executor leads, and its replicas of others |
 //! | `UnreachableReports`, `AutomaticRevokes` | The delegations whose writers cannot reach this executor, before and after their revoke |
+//! | `Recoveries` | The frozen state of reverted delegations |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
@@ -23,6 +24,7 @@ mod failover;
 mod ledger;
 mod life_cycle;
 mod programs;
+mod recovery;
 mod requests;
 mod revoke_ranges;
 mod revokes;
@@ -53,6 +55,7 @@ use self::ledger::lease::LeaseKeeper;
 use self::ledger::voters::Voters;
 pub use self::programs::{Compilation, CompilationJob, ProgramFaults};
 use self::programs::{ProgramHost, Programs, TickContext};
+use self::recovery::Recoveries;
 pub use self::requests::turn::MAX_QUEUE_DELAY;
 use self::requests::turn::Turn;
 use self::standby::Standby;
@@ -125,6 +128,7 @@ pub struct Engine {
     programs: Programs,
     unreachable: UnreachableReports,
     automatic_revokes: AutomaticRevokes,
+    recoveries: Recoveries,
     transition: Transition,
     counters: Counters,
     utilization: UtilizationMeter,
@@ -145,6 +149,7 @@ impl Engine {
             channels: Channels::new(config.chain_id),
             unreachable: UnreachableReports::default(),
             automatic_revokes: AutomaticRevokes::default(),
+            recoveries: Recoveries::default(),
             standby: Standby::default(),
             programs: Programs::new(match config.is_simulated {
                 true => ProgramHost::create_simulated(config.seed),
@@ -473,6 +478,7 @@ impl Engine {
             unprotected_count: self.standby.groups.count_members(false),
             replica_count: self.standby.replicas.count_members(),
             replica_bytes: self.standby.replicas.count_value_bytes(),
+            retained_count: self.recoveries.count_retained(),
             connection_count: self.channels.connections.len(),
             commit_lag: now - self.delegations.schedule.find_oldest_change(),
             counters: Counters {

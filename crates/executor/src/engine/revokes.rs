@@ -158,6 +158,7 @@ impl Engine {
         is_for_silence: bool,
         now: Time,
     ) {
+        let indexes = self.decline_offers(indexes);
         let Self { delegations, voters, .. } = self;
         let (Some(lease), height) = (self.lease.get_id(), self.feed.get_height()) else { return };
         if !is_for_silence {

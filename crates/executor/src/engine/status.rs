@@ -25,6 +25,7 @@ pub struct Counters {
     pub withdrawn_revokes: u64,
     pub lost_leases: u64,
     pub reverted_delegations: u64,
+    pub declined_recoveries: u64,
     pub slow_consumers: u64,
     /// Groups with members that this executor took over.
     pub promotions: u64,
@@ -67,6 +68,8 @@ pub struct EngineStatus {
     /// The delegations that this executor stands by for, and the sum of their value lengths.
     pub replica_count: usize,
     pub replica_bytes: u64,
+    /// The frozen states that wait for the offer of a recovery.
+    pub retained_count: usize,
     pub connection_count: usize,
     /// The age of the oldest applied transaction that is not committed.
     pub commit_lag: Duration,

@@ -143,6 +143,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("withdrawn_revokes", "Automatic revokes whose writers returned in time", totals.withdrawn_revokes),
         ("lost_leases", "Leases that expired", totals.lost_leases),
         ("reverted_delegations", "Delegations that ended without a final checkpoint", totals.reverted_delegations),
+        ("declined_recoveries", "Recoveries whose state this executor lacked or could not upload", totals.declined_recoveries),
         ("slow_consumers", "Channels and connections that were closed for not reading", totals.slow_consumers),
         ("promotions", "Groups of delegations that this executor took over", totals.promotions),
         ("switches", "Groups that this executor took over in a planned switch", totals.switches),

@@ -82,6 +82,7 @@ pub struct Fixture {
     pub min_feed_height: Height,
     /// Appended to the next block of the feed.
     pub added_events: Vec<LeaseEvent>,
+    pub alter_event: Option<fn(&mut LeaseEvent)>,
     pub held_commits: Vec<SignedTransaction>,
     /// Every commit that the executor sent, with the height at that time.
     pub sent_commits: Vec<(Height, SignedTransaction)>,
@@ -158,6 +159,7 @@ impl Fixture {
             is_paused: false,
             min_feed_height: Height(0),
             added_events: Vec::new(),
+            alter_event: None,
             held_commits: Vec::new(),
             sent_commits: Vec::new(),
             commit_send_times: Vec::new(),
@@ -222,15 +224,19 @@ impl Fixture {
     }
 
     pub fn sign_as_owner(&mut self, body: Body) -> SignedTransaction {
+        self.sign_body(&get_owner_key(), body)
+    }
+
+    pub fn sign_body(&mut self, key: &SigningKey, body: Body) -> SignedTransaction {
         self.nonce += 1;
         let transaction = Transaction {
             chain_id: CHAIN_ID,
-            signer: get_owner_key().get_public_key(),
+            signer: key.get_public_key(),
             valid_until_height: self.state.get_height() + 10,
             nonce: self.nonce,
             body,
         };
-        transaction.sign(&get_owner_key())
+        transaction.sign(key)
     }
 
     pub fn include_transaction(&mut self, signed: &SignedTransaction) -> Result<Effect, Error> {
@@ -326,6 +332,7 @@ impl Fixture {
             self.feed = Some((node, id, lease, height + 1));
             let (mut block, leader) = (effects.to_feed_block(lease), Some(self.leader));
             block.events.append(&mut self.added_events);
+            block.events.iter_mut().for_each(self.alter_event.unwrap_or(|_| {}));
             self.respond(node, LedgerResponse::FeedBlock { id, block, leader });
         }
     }
@@ -546,6 +553,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        recovery_timeout_ms: None,
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),

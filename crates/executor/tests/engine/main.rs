@@ -19,6 +19,7 @@ mod partitions;
 mod probes;
 mod programs;
 mod reads;
+mod recovery;
 mod refusals;
 mod replays;
 mod replicas;

@@ -19,6 +19,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             zone: None,
             utilization_percent: 0,
             versions: Default::default(),
+            first_lease: None,
         });
         node.submit_body(EXECUTOR, body);
     }

@@ -50,6 +50,7 @@ pub fn create_delegate(name: &str) -> Body {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        recovery_timeout_ms: None,
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),
@@ -211,6 +212,7 @@ impl Node {
                 zone: None,
                 utilization_percent: 0,
                 versions: Default::default(),
+                first_lease: None,
             }),
         );
         self.run_block();

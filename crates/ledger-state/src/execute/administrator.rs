@@ -40,7 +40,7 @@ impl PendingBlock {
                 self.state.maps.indexes.remove_withdrawn(latest);
                 self.start_revocation(latest, RevokeAuthor::Principal);
             }
-            Some(Continuation::Resumable) => {
+            Some(Continuation::Resumable | Continuation::Recoverable) => {
                 self.abandon_delegation(latest, AbandonCause::Reclaimed);
             }
             Some(Continuation::Terminal(Outcome::Abandoned(AbandonCause::Reclaimed))) => {}
@@ -65,7 +65,7 @@ impl PendingBlock {
             Continuation::Resumable => {
                 Continuation::Terminal(Outcome::Abandoned(AbandonCause::Reclaimed))
             }
-            Continuation::Successor(_) => unreachable!("a revoked delegation does not move"),
+            _ => unreachable!("a reclaimed delegation neither moves nor is recoverable"),
         }
     }
 
@@ -84,9 +84,11 @@ impl PendingBlock {
         let row = self.get_row(number);
         let principal = self.state.get_principal(row.lineage.owner);
         let comparison_count = row.lineage.count_keys() * principal.permissions.len();
-        if row.is_active()
-            && (principal.keys.is_empty() || row.lineage.find_forbidden_key(principal).is_some())
-        {
+        if row.is_permitted_for(principal) {
+            return comparison_count;
+        }
+        self.close_recovery(number);
+        if row.is_active() {
             if row.revoke_height.is_none() && self.state.get_rules().indexes_withdrawn_delegations {
                 self.state.maps.indexes.insert_withdrawn(number);
             }

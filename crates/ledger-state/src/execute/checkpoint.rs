@@ -11,9 +11,9 @@ use leasehold_protocol::limits::{
 };
 use leasehold_protocol::prefetch::{prefetch_counts, prefetch_shared};
 use leasehold_protocol::{
-    Body, Checkpoint, CheckpointResult, Commit, Ending, Error, Height, LeaseId, PrincipalId,
-    RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits, check_limit,
-    iterate_credits,
+    Body, Checkpoint, CheckpointResult, Commit, DelegationNumber, Ending, Error, Height, LeaseId,
+    PrincipalId, RecordIndex, RecordSet, SignedTransaction, SlotState, SlotUpdate, check_credits,
+    check_limit, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -70,7 +70,9 @@ pub(super) struct PreparedCommit {
 }
 
 pub(super) struct PreparedCheckpoint {
-    base: SharedRow<Delegation>,
+    pub base: SharedRow<Delegation>,
+    /// The delegation that the checkpoint recovers. `base` is then not in the state yet.
+    pub reverted_number: Option<DelegationNumber>,
     pub row: SharedRow<Delegation>,
     /// These are derived here so that storing the checkpoint reads neither row.
     pub change: DelegationChange,
@@ -142,9 +144,27 @@ impl PendingBlock {
             let row = self.state.delegations.get_row(checkpoint.delegation.0);
             match prepared.next().flatten().zip(row) {
                 Some((prepared, row)) if Arc::ptr_eq(&prepared.base, row) => Ok(prepared),
+                _ if row.is_none() => self.prepare_recovery(&context, checkpoint),
                 _ => prepare_checkpoint(&context, row, checkpoint),
             }
         })
+    }
+
+    fn prepare_recovery(
+        &self,
+        context: &CommitContext,
+        checkpoint: &Checkpoint,
+    ) -> Result<PreparedCheckpoint, Error> {
+        let number = checkpoint.delegation;
+        let (reverted_number, row) =
+            self.create_offered_row(context.lease, number).ok_or(Error::StaleDelegation(number))?;
+        if checkpoint.ending.is_none() {
+            let message =
+                format!("the checkpoint of delegation {number} recovers it, but is not final");
+            return Err(Error::Invalid(message));
+        }
+        let prepared = prepare_checkpoint(context, Some(&row.into_shared()), checkpoint)?;
+        Ok(PreparedCheckpoint { reverted_number: Some(reverted_number), ..prepared })
     }
 }
 
@@ -224,6 +244,7 @@ fn prepare_checkpoint(
     let change = DelegationChange::new(&row, ChangedRecords::Values(changed));
     Ok(PreparedCheckpoint {
         base: base.clone(),
+        reverted_number: None,
         value_growth: row.get_value_bytes() as i64 - base.get_value_bytes() as i64,
         charges: (row.lineage.owner, (&base.row).into(), (&row).into()),
         row: row.into_shared(),
@@ -254,6 +275,7 @@ fn prepare_fence(
     let row = Delegation { committed_height: height, slots, ..base.row.clone() };
     Ok(PreparedCheckpoint {
         base: base.clone(),
+        reverted_number: None,
         value_growth: 0,
         charges: (row.lineage.owner, (&base.row).into(), (&row).into()),
         change: DelegationChange::new(&row, ChangedRecords::Values(Vec::new())),

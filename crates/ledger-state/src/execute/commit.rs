@@ -54,6 +54,11 @@ impl PendingBlock {
         }
 
         self.has_new_drain |= is_draining && !info.is_draining;
+        accepted.retain(|(checkpoint, prepared)| {
+            let Some(number) = prepared.reverted_number else { return true };
+            let result = self.start_recovered(number, checkpoint, prepared);
+            result.map_err(|error| failures.push((checkpoint.delegation, error))).is_ok()
+        });
         let has_utilization = self.state.get_rules().records_utilization;
         let value_growth = accepted.iter().map(|(_, prepared)| prepared.value_growth).sum();
         self.update_lease_row(lease, |lease| {

@@ -1,9 +1,8 @@
 //! The registration, cordoning and expiry of leases.
 
 use leasehold_protocol::{
-    Body, Continuation, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height,
-    LeaseEvent, LeaseId, LeaseInfo, PrincipalId, PublicKey, Registration, SignedTransaction,
-    Transaction,
+    Body, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height, LeaseEvent, LeaseId,
+    LeaseInfo, PrincipalId, PublicKey, Registration, SignedTransaction, Transaction,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -118,7 +117,13 @@ impl PendingBlock {
             self.state.claim_executor_name(executor, principal, id)?;
         }
         if let Some(predecessor) = predecessor {
-            self.end_lease(predecessor);
+            self.end_lease(predecessor, true);
+        }
+        if let Some(predecessor) = registration.predecessor {
+            self.close_dead_holder(predecessor, principal);
+        }
+        if let Some(holder) = registration.first_lease {
+            self.join_holder(holder, id, principal);
         }
         if let Some(name) = region {
             self.state.maps.executors.insert_region(name);
@@ -188,7 +193,7 @@ impl PendingBlock {
                     let message = format!("lease {lease} is valid until height {expiry_height}");
                     return Err(Error::Invalid(message));
                 }
-                self.end_lease(lease);
+                self.end_lease(lease, false);
             }
             Expiry::Revoked { lease, owner } => self.revert_revoked(lease, owner)?,
             Expiry::AutomaticRevokes { lease, owner, height } => {
@@ -200,21 +205,24 @@ impl PendingBlock {
         Ok(Effect::Done)
     }
 
-    pub(super) fn end_lease(&mut self, id: LeaseId) {
+    /// `is_final` says that the lease's process can recover nothing.
+    pub(super) fn end_lease(&mut self, id: LeaseId, is_final: bool) {
         self.fail_over_groups(id);
         let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
         self.state.maps.models.remove_lease(id);
         if let Some(ranking) = &mut self.ranking {
             ranking.remove_lease(&self.state, &lease);
         }
+        let holder = self.withdraw_offers(&lease, is_final);
         let numbers = self.state.maps.indexes.list_active(id);
         self.log.push_revert(&lease.info, EndReason::LeaseExpired, numbers.len());
         for number in numbers {
+            let continuation = self.open_recovery(number, holder);
             let end = End {
                 height: self.get_height(),
                 is_reverted: true,
                 reason: EndReason::LeaseExpired,
-                continuation: self.resolve_continuation(number, Continuation::Resumable),
+                continuation: self.resolve_continuation(number, continuation),
             };
             self.end_delegation(number, end);
             self.leave_group(&self.get_row(number));
@@ -265,8 +273,10 @@ impl PendingBlock {
         }
         let info = &self.state.get_live_lease(lease)?.info;
         self.log.push_revert(info, EndReason::Revoked, numbers.len());
+        let holder = self.state.maps.recoveries.find_holder(lease);
         for number in numbers {
-            self.end_on_live_lease(number, true, EndReason::Revoked, Continuation::Resumable);
+            let continuation = self.open_recovery(number, Some(holder));
+            self.end_on_live_lease(number, true, EndReason::Revoked, continuation);
         }
         Ok(())
     }

@@ -10,79 +10,31 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use super::cleanup::DELEGATION_WORK;
+use crate::State;
 use crate::delegation::{Delegation, Locality};
 use crate::effects::{ChangedRecords, DelegationChange};
 use crate::store::{Row, SharedRow};
 use crate::tables::tasks::Task;
 use crate::usage::RowCharge;
 
-impl PendingBlock {
-    /// Takes the next number. Returns it with the name of the lease's executor.
-    pub(super) fn assign_lease(
-        &mut self,
-        lease: LeaseId,
-        origin: Option<DelegationNumber>,
-    ) -> (Assignment, Arc<str>) {
-        self.state.header.last_delegation_number += 1;
-        let number = DelegationNumber(self.state.header.last_delegation_number);
-        let (origin, start_height) = (origin.unwrap_or(number), self.get_height());
-        let updated = self.update_lease(lease, |info| info.delegation_count += 1);
-        (Assignment { number, origin, lease, start_height }, updated.info.executor.as_str().into())
-    }
-
-    pub(super) fn start_delegation(&mut self, mut row: Delegation) {
-        let (lease, owner) = (row.assignment.lease, row.lineage.owner);
-        if row.locality.region.is_none() {
-            let region = self.state.find_lease(lease).and_then(|it| it.info.region.as_deref());
-            row.locality.region = region.map(Arc::from);
-        }
-        row.membership = row.terms.has_standby.then(|| self.join_group(&row));
-        self.announce_owner(lease, owner);
-        let is_paced = self.state.get_rules().paces_grants;
-        self.update_lease_row(lease, |lease| {
-            lease.info.byte_count += row.get_value_bytes();
-            lease.protected_count += u32::from(row.is_protected());
-            lease.granted_bytes += if is_paced { row.count_grant_bytes().into() } else { 0 };
-        });
-        let row = row.into_shared();
-        self.log.push_event(lease, LeaseEvent::Granted(row.to_notice()));
-        self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
-        self.state.maps.indexes.insert_active(&row);
-        self.state.maps.indexes.insert_owned(&row);
-        self.state.maps.programs.insert_user(&row);
-        self.state.charge_row(owner, RowCharge::default(), (&row.row).into());
-        self.state.delegations.insert_row(row);
-        self.created_work += DELEGATION_WORK;
-    }
-
-    pub(super) fn announce_owner(&mut self, lease: LeaseId, owner: PrincipalId) {
-        if self.announced_owners.insert((lease, owner)) {
-            let event = LeaseEvent::describe_owner(owner, self.state.get_principal(owner));
-            self.log.push_event(lease, event);
-        }
-    }
-
-    /// The caller records the successor in the predecessor's `End`.
-    pub(super) fn start_successor(
-        &mut self,
-        number: DelegationNumber,
-        lease: LeaseId,
+impl State {
+    pub(super) fn create_successor_row(
+        &self,
+        predecessor: &Delegation,
+        (assignment, executor): (Assignment, Arc<str>),
         change: ProgramChange,
         placement: &Placement,
-    ) -> Assignment {
-        let predecessor = self.get_row(number);
-        let origin = predecessor.assignment.origin;
-        let (assignment, executor) = self.assign_lease(lease, Some(origin));
-        let terms = self.state.change_program(predecessor.terms, change);
+    ) -> Delegation {
+        let terms = self.change_program(predecessor.terms, change);
         let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
-        let skipped_ms = match self.state.get_rules().postpones_ticks_after_restore {
+        let skipped_ms = match self.get_rules().postpones_ticks_after_restore {
             true => {
-                self.state.count_skipped_blocks(predecessor.committed_height)
+                self.count_skipped_blocks(predecessor.committed_height)
                     * BLOCK_TIME.as_millis() as u64
             }
             false => 0,
         };
-        self.start_delegation(Delegation {
+        Delegation {
             lineage: predecessor.lineage.clone(),
             assignment,
             executor,
@@ -111,10 +63,95 @@ impl PendingBlock {
             has_deleted_temporary: false,
             locality: Locality {
                 failed_leases: predecessor
-                    .list_failed_leases(!self.state.get_rules().avoids_only_host_failures),
+                    .list_failed_leases(!self.get_rules().avoids_only_host_failures),
                 ..predecessor.locality.with_placement(placement)
             },
+        }
+    }
+}
+
+impl PendingBlock {
+    /// Takes the next number. Returns it with the name of the lease's executor.
+    pub(super) fn assign_lease(
+        &mut self,
+        lease: LeaseId,
+        origin: Option<DelegationNumber>,
+    ) -> (Assignment, Arc<str>) {
+        let updated = self.update_lease(lease, |info| info.delegation_count += 1);
+        (self.create_assignment(lease, origin), updated.info.executor.as_str().into())
+    }
+
+    /// Takes the next number, and does not count it for the lease.
+    pub(super) fn create_assignment(
+        &mut self,
+        lease: LeaseId,
+        origin: Option<DelegationNumber>,
+    ) -> Assignment {
+        self.state.header.last_delegation_number += 1;
+        let number = DelegationNumber(self.state.header.last_delegation_number);
+        Assignment {
+            number,
+            origin: origin.unwrap_or(number),
+            lease,
+            start_height: self.get_height(),
+        }
+    }
+
+    pub(super) fn start_delegation(&mut self, mut row: Delegation) {
+        let (lease, owner) = (row.assignment.lease, row.lineage.owner);
+        if row.locality.region.is_none() {
+            let region = self.state.find_lease(lease).and_then(|it| it.info.region.as_deref());
+            row.locality.region = region.map(Arc::from);
+        }
+        row.membership = row.terms.has_standby.then(|| self.join_group(&row));
+        self.announce_owner(lease, owner);
+        let is_paced = self.state.get_rules().paces_grants;
+        let granted_bytes = if is_paced { row.count_grant_bytes().into() } else { 0 };
+        self.log.push_event(lease, LeaseEvent::Granted(row.to_notice()));
+        self.insert_active_row(row.into_shared(), granted_bytes);
+    }
+
+    /// Stores a new row, which its lease's `delegation_count` includes already.
+    pub(super) fn insert_active_row(&mut self, row: SharedRow<Delegation>, granted_bytes: u64) {
+        self.update_lease_row(row.assignment.lease, |lease| {
+            lease.info.byte_count += row.get_value_bytes();
+            lease.protected_count += u32::from(row.is_protected());
+            lease.granted_bytes += granted_bytes;
         });
+        self.log.delegation_changes.push(DelegationChange::new(&row, ChangedRecords::Locks));
+        self.state.maps.indexes.insert_active(&row);
+        self.state.maps.indexes.insert_owned(&row);
+        self.state.maps.programs.insert_user(&row);
+        self.state.charge_row(row.lineage.owner, RowCharge::default(), (&row.row).into());
+        self.state.delegations.insert_row(row);
+        self.created_work += DELEGATION_WORK;
+    }
+
+    pub(super) fn announce_owner(&mut self, lease: LeaseId, owner: PrincipalId) {
+        if self.announced_owners.insert((lease, owner)) {
+            let event = LeaseEvent::describe_owner(owner, self.state.get_principal(owner));
+            self.log.push_event(lease, event);
+        }
+    }
+
+    /// The caller records the successor in the predecessor's `End`.
+    pub(super) fn start_successor(
+        &mut self,
+        number: DelegationNumber,
+        lease: LeaseId,
+        change: ProgramChange,
+        placement: &Placement,
+    ) -> Assignment {
+        let predecessor = self.get_row(number);
+        let origin = predecessor.assignment.origin;
+        let (assignment, executor) = self.assign_lease(lease, Some(origin));
+        let row = self.state.create_successor_row(
+            &predecessor,
+            (assignment, executor),
+            change,
+            placement,
+        );
+        self.start_delegation(row);
         self.state.maps.archive.record_successor(assignment);
         if self.state.get_rules().records_recoveries
             && predecessor.end.as_ref().is_some_and(|end| end.is_reverted)
@@ -195,10 +232,12 @@ impl PendingBlock {
             Continuation::Successor(_) if !end.is_reverted && !self.keeps_moved_row(row) => {
                 (Task::Archive, end.height)
             }
-            Continuation::Terminal(_) | Continuation::Successor(_) => {
+            Continuation::Terminal(_) | Continuation::Successor(_) | Continuation::Recovered(_) => {
                 (Task::Archive, end.height + RESUMABLE_BLOCKS)
             }
-            Continuation::Resumable => (Task::Abandon, end.height + RESUMABLE_BLOCKS),
+            Continuation::Resumable | Continuation::Recoverable => {
+                (Task::Abandon, end.height + RESUMABLE_BLOCKS)
+            }
         };
         self.schedule_task(task, due_height, &number.0.to_be_bytes());
         let row = self.update_delegation(number, ChangedRecords::Locks, |row| row.end = Some(end));
@@ -217,13 +256,14 @@ impl PendingBlock {
                 && quotas.iter().all(|quota| quota.get_free_bytes() > 0))
     }
 
-    /// Replaces `Continuation::Resumable`.
+    /// Replaces the continuation of a resumable delegation.
     pub(super) fn set_continuation(
         &mut self,
         number: DelegationNumber,
         continuation: Continuation,
     ) {
         self.cancel_reservation(number);
+        self.cancel_recovery(number);
         let row = self.update_delegation(number, ChangedRecords::None, |row| {
             assert!(row.is_resumable(), "delegation {number} already has its continuation");
             row.end.as_mut().expect("a resumable delegation has ended").continuation = continuation;

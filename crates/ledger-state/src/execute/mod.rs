@@ -28,6 +28,7 @@ mod quota;
 mod ranking;
 mod reassignment;
 mod rebalancing;
+mod recovery;
 mod replay;
 mod revocation;
 mod settlement;
@@ -119,7 +120,7 @@ impl State {
             pending.fit_default_limits();
         }
         if self.get_height() == self.chain.start_height {
-            self.iterate_leases().for_each(|lease| pending.end_lease(lease.info.id));
+            self.iterate_leases().for_each(|lease| pending.end_lease(lease.info.id, true));
         }
         pending
     }
@@ -223,6 +224,7 @@ impl PendingBlock {
         self.announce_changed_principals();
         self.cancel_expired_reservations();
         self.continue_withdrawals();
+        self.continue_recoveries();
         self.request_rebalancing();
         self.continue_settlements();
         self.run_cleanup();
@@ -364,6 +366,7 @@ impl PendingBlock {
             Body::Register(registration) => {
                 self.apply_register((signer, transaction.signer), registration)
             }
+            Body::DeclineRecoveries { lease, numbers } => self.apply_decline(*lease, numbers),
             Body::Reconfigure { lease, changes } => self.apply_reconfiguration(*lease, changes),
             Body::Commit(commit) => self.apply_commit(signed.id, commit, prepared),
             Body::Administer { principal, changes } => self.apply_administer(principal, changes),

@@ -63,7 +63,9 @@ impl PendingBlock {
         self.state.get_live_lease(lease)?;
         let indexes = &self.state.maps.indexes;
         let automatic = indexes.iterate_automatic(lease, owner).map(|(_, number)| number);
-        let numbers: Vec<_> = indexes.iterate_unrevoked(lease, owner).chain(automatic).collect();
+        let mut numbers: Vec<_> =
+            indexes.iterate_unrevoked(lease, owner).chain(automatic).collect();
+        numbers.extend(self.list_recoverable(lease, owner));
         Ok(self.apply_revoke(owner, &numbers))
     }
 
@@ -144,7 +146,8 @@ impl PendingBlock {
         let find_next = |&number: &_| match self.state.find_info(number, false)?.end? {
             End {
                 reason: EndReason::Moved, continuation: Continuation::Successor(next), ..
-            } => Some(next.number),
+            }
+            | End { continuation: Continuation::Recovered(next), .. } => Some(next.number),
             _ => None,
         };
         std::iter::successors(Some(number), find_next).take(1 + max_count).last().unwrap_or(number)
@@ -154,8 +157,10 @@ impl PendingBlock {
         if self.state.is_administering(owner, number) {
             return self.reclaim_delegation(number);
         }
-        self.find_owned_end(owner, number)?;
-        if self.cancel_reservation(number) {
+        let end = self.find_owned_end(owner, number)?;
+        let is_recoverable = end.is_some_and(|end| end.continuation == Continuation::Recoverable);
+        if self.cancel_reservation(number) || is_recoverable {
+            self.close_recovery(number);
             let height = Some(self.get_height());
             self.state.update_charged_row(number, |row| row.revoke_height = height);
         } else {
@@ -170,7 +175,9 @@ impl PendingBlock {
             return self.reclaim_delegation(number);
         }
         match self.find_owned_end(owner, number)?.map(|end| end.continuation) {
-            Some(Continuation::Resumable) => self.abandon_delegation(number, AbandonCause::Closed),
+            Some(Continuation::Resumable | Continuation::Recoverable) => {
+                self.abandon_delegation(number, AbandonCause::Closed)
+            }
             Some(Continuation::Terminal(Outcome::Abandoned(_))) => self.end_withholding(number),
             other => {
                 let reason = describe_continuation(other.as_ref());
@@ -189,8 +196,8 @@ impl PendingBlock {
         change: ProgramChange,
     ) -> Result<Assignment, Error> {
         match self.find_owned_end(owner, delegation)?.map(|end| end.continuation) {
-            Some(Continuation::Resumable) => {}
-            Some(Continuation::Successor(assignment)) => {
+            Some(Continuation::Resumable | Continuation::Recoverable) => {}
+            Some(Continuation::Successor(assignment) | Continuation::Recovered(assignment)) => {
                 // Otherwise the owner would take another resume for its change of the program.
                 let terms = self.state.find_info(assignment.number, false).map(|info| info.terms);
                 let has_change =
@@ -282,8 +289,8 @@ pub(super) fn collect_failures(
 fn describe_continuation(continuation: Option<&Continuation>) -> String {
     let description = match continuation {
         None => "it is still active",
-        Some(Continuation::Resumable) => "it is resumable",
-        Some(Continuation::Successor(successor)) => {
+        Some(Continuation::Resumable | Continuation::Recoverable) => "it is resumable",
+        Some(Continuation::Successor(successor) | Continuation::Recovered(successor)) => {
             return format!("delegation {} continues it", successor.number);
         }
         Some(Continuation::Terminal(outcome)) => match outcome {

@@ -36,7 +36,9 @@ impl PendingBlock {
     ) -> Result<(), Error> {
         let has_reserve = match signed.transaction.body {
             // Executors keep a commit's growth within their allowances.
-            Body::Commit(_) | Body::Reconfigure { .. } => return Ok(()),
+            Body::Commit(_) | Body::Reconfigure { .. } | Body::DeclineRecoveries { .. } => {
+                return Ok(());
+            }
             Body::Resume { .. } | Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_) => true,
             // It adds one entry, and the cleanup then frees many.
             Body::RetireNames { .. } => true,

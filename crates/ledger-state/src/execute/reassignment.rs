@@ -74,7 +74,10 @@ impl PendingBlock {
     /// Returns transactions for the oldest reservations, which together cost at most `write_count`.
     pub fn list_reassignments(&self, mut write_count: u32) -> Vec<SignedTransaction> {
         let budget = self.state.get_parameters().budget;
-        let mut numbers = self.state.maps.indexes.iterate_reservations().map(|(_, number)| number);
+        // A recovery loses no transaction, so it has priority.
+        let mut numbers = (self.state.maps.indexes.iterate_reservations())
+            .map(|(_, number)| number)
+            .filter(|&number| !self.state.has_live_holder(number));
         let create_next = || {
             let max_writes = write_count.min(budget.get_max_transaction_writes());
             let max_count = count_batch_delegations(&budget, max_writes);
@@ -102,10 +105,7 @@ impl PendingBlock {
     fn reassign_delegation(&mut self, number: DelegationNumber) -> Option<()> {
         let row = self.state.find_delegation(number).filter(|row| row.reserved_until.is_some())?;
         let owner = self.state.get_principal(row.lineage.owner);
-        if owner.keys.is_empty()
-            || row.lineage.find_forbidden_key(owner).is_some()
-            || !self.has_reserve_for(row)
-        {
+        if !row.is_permitted_for(owner) || !self.has_reserve_for(row) {
             return None;
         }
         let count = row.count_reassignments(row.end.as_ref()?.height) + 1;

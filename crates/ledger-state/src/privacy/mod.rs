@@ -143,6 +143,7 @@ impl<'a> Exposure<'a> {
             | Body::RevokeUnreachable(_)
             | Body::RevokeRange { .. }
             | Body::WithdrawRevokes(_)
+            | Body::DeclineRecoveries { .. }
             | Body::Close(_)
             | Body::CloseSlots { .. }
             | Body::Register(_)
@@ -382,7 +383,11 @@ impl State {
         let Some(Exposure { keys, delegations }) = Exposure::new(body) else { return true };
         let hides_delegation = |number| {
             let latest = self.find_latest_number(self.find_origin(number));
-            self.find_delegation(latest).is_some_and(|row| self.is_restricted(row, viewer))
+            match self.find_delegation(latest) {
+                Some(row) => self.is_restricted(row, viewer),
+                // The number of a recovery that did not commit may stand for any delegation.
+                None => self.find_info(number, false).is_none(),
+            }
         };
         let mut reader = RecordReader::new(self);
         delegations.into_iter().any(hides_delegation)

@@ -76,4 +76,5 @@ fn add_stored_types(format: Format) -> Format {
         .add_type::<crate::payments::AdditionRequest>("addition_history")
         .add_type::<OutcomeEntry>("outcomes")
         .add_type::<StoredReceipt>("receipts")
+        .add_type::<crate::tables::recoveries::Recovery>("recoveries")
 }

@@ -170,6 +170,14 @@ impl ByteMap {
         pairs.map_while(move |[key, field]| (key == first).then_some(field))
     }
 
+    /// Yields the tuples of `N` fields that begin with `prefix`.
+    pub fn iterate_range<const N: usize, const P: usize>(
+        &self,
+        prefix: [u64; P],
+    ) -> impl Iterator<Item = [u64; N]> {
+        self.iterate_tuples(&prefix).take_while(move |entry| entry.starts_with(&prefix))
+    }
+
     /// Yields the tuples of `N` fields from `start` on.
     pub fn iterate_tuples<'a, const N: usize>(
         &'a self,

@@ -31,14 +31,6 @@ define_map_set! {
     }
 }
 
-/// Yields the tuples of `N` fields that begin with `prefix`.
-fn iterate_range<const N: usize, const P: usize>(
-    set: &ByteMap,
-    prefix: [u64; P],
-) -> impl Iterator<Item = [u64; N]> {
-    set.iterate_tuples(&prefix).take_while(move |entry| entry.starts_with(&prefix))
-}
-
 impl DelegationIndexes {
     pub fn count_active(&self) -> usize {
         self.lease_delegations.len() + self.revocations.len()
@@ -73,8 +65,9 @@ impl DelegationIndexes {
         &self,
         lease: LeaseId,
     ) -> impl Iterator<Item = (PrincipalId, DelegationNumber)> {
-        let revoked = iterate_range(&self.revocations, [lease.0]);
-        iterate_range(&self.lease_delegations, [lease.0])
+        let revoked = self.revocations.iterate_range([lease.0]);
+        self.lease_delegations
+            .iterate_range([lease.0])
             .chain(revoked.map(|[lease, owner, _, number]| [lease, owner, number]))
             .map(|[_, owner, number]| (PrincipalId(owner as u32), DelegationNumber(number)))
     }
@@ -112,7 +105,8 @@ impl DelegationIndexes {
         lease: LeaseId,
         owner: PrincipalId,
     ) -> impl Iterator<Item = DelegationNumber> {
-        iterate_range(&self.lease_delegations, [lease.0, owner.0.into()])
+        self.lease_delegations
+            .iterate_range([lease.0, owner.0.into()])
             .map(|[_, _, number]| DelegationNumber(number))
     }
 
@@ -122,7 +116,8 @@ impl DelegationIndexes {
         lease: LeaseId,
         owner: PrincipalId,
     ) -> impl Iterator<Item = (Height, DelegationNumber)> {
-        iterate_range(&self.revocations, [lease.0, owner.0.into()])
+        self.revocations
+            .iterate_range([lease.0, owner.0.into()])
             .map(|[_, _, height, number]| (Height(height), DelegationNumber(number)))
     }
 

@@ -15,6 +15,7 @@ pub mod outcomes;
 pub mod principals;
 pub mod programs;
 pub mod receipts;
+pub mod recoveries;
 pub mod tasks;
 
 use crate::store::{ByteMap, MapRef, MapSet, define_map_set};
@@ -42,6 +43,7 @@ define_map_set! {
         pub programs: programs::Programs,
         pub upgrades: crate::upgrade::Upgrades,
         pub restores: generation::Restores,
+        pub recoveries: recoveries::Recoveries,
     }
 }
 

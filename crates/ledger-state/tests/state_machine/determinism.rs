@@ -102,7 +102,7 @@ fn compare_executions(seed: u64, executor_count: usize, coverage: &mut Coverage)
         assert_eq!(apply_batches(&mut pending, &included, &mut generator.random), []);
         assert_same_results(&parent, &leader, &pending.finish(0).2);
 
-        generator.ledger.state = leader.get_state().clone();
+        generator.follow_block(&leader);
     }
     assert_usage(&generator.ledger.state);
 }
@@ -110,13 +110,14 @@ fn compare_executions(seed: u64, executor_count: usize, coverage: &mut Coverage)
 #[test]
 fn random_blocks_have_every_kind_of_transaction_and_of_refusal() {
     let mut coverage = Coverage::default();
-    (0..4).for_each(|seed| compare_executions(seed, 12, &mut coverage));
+    (0..8).for_each(|seed| compare_executions(seed, 12, &mut coverage));
     let expected_refusals = "delegated expired invalid lease_ended name_conflict \
         name_used not_found operation_failed overloaded quota_exceeded stale_delegation too_large \
         unauthorized";
     let expected_kinds = "write delegate add_keys extend revoke resume close close_slots register \
         commit reassign reconfigure expire administer cordon publish_model set_quota \
-        report_unreachable withdraw_revoke retire_names deploy_program remove_program";
+        report_unreachable withdraw_revoke retire_names deploy_program remove_program \
+        decline_recoveries";
     for (expected, seen) in
         [(expected_refusals, coverage.refusals), (expected_kinds, coverage.kinds)]
     {

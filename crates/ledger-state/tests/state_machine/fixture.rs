@@ -79,6 +79,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        recovery_timeout_ms: None,
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),
@@ -99,6 +100,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         zone: None,
         utilization_percent: 0,
         versions: Default::default(),
+        first_lease: None,
     })
 }
 

@@ -194,7 +194,7 @@ fn survives_the_expiry_of_either_lease_and_reverts_after_both() {
         assert_eq!((pair.get_group().primary, pair.get_group().standby), (second, None));
         assert_eq!(pair.get_info().assignment.lease, second);
         pair.ledger.expire_lease(second);
-        let end = (true, EndReason::LeaseExpired, Continuation::Resumable);
+        let end = (true, EndReason::LeaseExpired, Continuation::Recoverable);
         assert_eq!(pair.ledger.get_end(pair.number), end);
         assert_eq!(pair.ledger.state.iterate_groups().count(), 0);
 

@@ -30,6 +30,7 @@ mod random_economy;
 mod random_history;
 mod random_requests;
 mod reassignment;
+mod recovery;
 mod refunds;
 mod regions;
 mod remainders;

@@ -124,6 +124,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 zone: None,
                 utilization_percent: 0,
                 versions: Default::default(),
+                first_lease: None,
             }),
         )
     };

@@ -308,6 +308,7 @@ impl History {
                 Continuation::Resumable => Status::Resumable { end_height: end.height },
                 Continuation::Successor(_) => Status::Continued,
                 Continuation::Terminal(_) => Status::Terminal,
+                _ => panic!("delegation {number} has no recovery timeout, but is recoverable"),
             });
             assert_eq!((status, info.committed_sequence), (expected.status, expected.sequence));
             if status == Status::Active {

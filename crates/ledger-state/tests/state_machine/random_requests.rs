@@ -1,6 +1,7 @@
 //! Draws requests of every kind, many of which are refused.
 
 use bytes::Bytes;
+use leasehold_ledger_state::BlockEffects;
 use leasehold_model::{Model, ModelEncoder, Sample, train_model};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -19,6 +20,8 @@ pub struct RequestGenerator {
     executor_count: usize,
     models: [Model; 2],
     last_number: u64,
+    /// The offers that no request has answered yet, each with its lease.
+    offers: Vec<(LeaseId, RecoveryOffer)>,
 }
 
 /// Models with different values of `step` cannot decode each other's deltas.
@@ -38,7 +41,28 @@ fn create_model(step: u8) -> Model {
 impl RequestGenerator {
     pub fn new(seed: u64, executor_count: usize) -> Self {
         let (random, models) = (StdRng::seed_from_u64(seed), [0, 1].map(create_model));
-        Self { random, ledger: Ledger::new(), executor_count, models, last_number: 0 }
+        Self {
+            random,
+            ledger: Ledger::new(),
+            executor_count,
+            models,
+            last_number: 0,
+            offers: Vec::new(),
+        }
+    }
+
+    /// Makes the following requests for the state after the block of `effects`.
+    pub fn follow_block(&mut self, effects: &BlockEffects) {
+        self.ledger.state = effects.get_state().clone();
+        for lease in self.ledger.state.iterate_leases().map(|lease| lease.info.id) {
+            for event in effects.to_feed_block(lease).events {
+                if let LeaseEvent::RecoveryOffered(offer) = event {
+                    // A reserved number belongs to no delegation, but is not the last one.
+                    self.last_number = self.last_number.max(offer.notice.number.0);
+                    self.offers.push((lease, *offer));
+                }
+            }
+        }
     }
 
     /// Returns the registrations of missing executors and the due renewals, with `request_count`
@@ -130,6 +154,11 @@ impl RequestGenerator {
     }
 
     fn create_executor_request(&mut self) -> Option<Body> {
+        if self.random.random_bool(0.2)
+            && let Some((lease, offer)) = self.offers.pop()
+        {
+            return self.answer_offer(lease, offer);
+        }
         let numbers = [(); 3].map(|()| self.choose_number());
         let number = numbers.into_iter().max_by_key(|&it| self.ledger.state.is_active(it))?;
         let info = self.ledger.find_info(number)?;
@@ -160,7 +189,7 @@ impl RequestGenerator {
             }
             23..28 => self.create_publication(lease),
             28..31 => {
-                let predecessor = self.choose_lease();
+                let predecessor = self.choose_lease().filter(|lease| lease.0 % 8 > 0);
                 self.create_registration(predecessor)
             }
             _ => {
@@ -180,6 +209,18 @@ impl RequestGenerator {
                 }
             }
         })
+    }
+
+    fn answer_offer(&mut self, lease: LeaseId, offer: RecoveryOffer) -> Option<Body> {
+        let delegation = offer.notice.number;
+        if self.random.random_bool(0.3) {
+            return Some(Body::DeclineRecoveries { lease, numbers: vec![delegation] });
+        }
+        let checkpoint = self.create_checkpoint(offer.reverted_number)?;
+        let ending = self.choose_ending(true);
+        Some(
+            self.ledger.create_commit(lease, vec![Checkpoint { delegation, ending, ..checkpoint }]),
+        )
     }
 
     fn create_administrator_request(&mut self) -> Body {
@@ -211,7 +252,12 @@ impl RequestGenerator {
 
     fn create_registration(&mut self, lease: Option<LeaseId>) -> Body {
         let mut body = create_register(&self.choose_executor(), self.random.random_range(3..30));
-        if let Body::Register(Registration { address, predecessor, region, .. }) = &mut body {
+        if let Body::Register(Registration { address, predecessor, region, first_lease, .. }) =
+            &mut body
+        {
+            // These leases never renew.
+            *first_lease =
+                self.random.random_bool(0.5).then(|| LeaseId(8 * self.random.random_range(1..4)));
             *region = self.choose_region();
             (*address, *predecessor) =
                 (format!("host-{}:1", self.random.random_range(0..4)), lease);
@@ -240,6 +286,7 @@ impl RequestGenerator {
             duration_blocks: if self.random.random_bool(0.2) { 3 } else { 10_000 },
             has_standby: self.random.random_bool(0.4),
             reassigns: self.random.random(),
+            recovery_timeout_ms: self.random.random_bool(0.5).then_some(4000),
             affinity: self
                 .random
                 .random_bool(0.8)

@@ -33,6 +33,7 @@ pub(super) struct Metrics {
     reverts: CounterFamily<&'static str>,
     promotions: Counter,
     reassignments: Counter,
+    recoveries: Counter,
     responses: CounterFamily<u16>,
     commit_lags: Histogram,
 }
@@ -44,6 +45,7 @@ impl Metrics {
             reverts: Family::default(),
             promotions: Counter::default(),
             reassignments: Counter::default(),
+            recoveries: Counter::default(),
             responses: Family::default(),
             commit_lags: Histogram::new(LAG_BUCKETS_S),
         };
@@ -64,6 +66,11 @@ impl Metrics {
             "Successors that the ledger started itself",
             metrics.reassignments.clone(),
         );
+        registry.register(
+            "recoveries",
+            "Reverted delegations whose executor then committed all of their transactions",
+            metrics.recoveries.clone(),
+        );
         registry.register("http_responses", "HTTP responses by status", metrics.responses.clone());
         registry.register(
             "worst_commit_lag_seconds",
@@ -82,6 +89,7 @@ impl Metrics {
         }
         self.promotions.inc_by(block.effects.get_promoted_count());
         self.reassignments.inc_by(block.effects.get_reassigned_count());
+        self.recoveries.inc_by(block.effects.get_recovered_count());
         if let Some(lag_ms) = block.effects.get_commit_lag_ms() {
             self.commit_lags.observe(f64::from(lag_ms) / 1000.0);
         }

@@ -160,6 +160,12 @@ impl DelegationMachine {
         self.number
     }
 
+    /// Continues as the successor that a recovery has reserved. The machine must apply nothing more,
+    /// because the versions of its records would be that successor's.
+    pub fn set_number(&mut self, number: DelegationNumber) {
+        self.number = number;
+    }
+
     #[inline]
     pub fn get_sequence(&self) -> Sequence {
         self.sequence

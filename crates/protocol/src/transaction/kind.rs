@@ -26,6 +26,7 @@ pub enum TransactionKind {
     RemoveProgram,
     ReplaceProgram,
     WithdrawRevoke,
+    DeclineRecoveries,
 }
 
 impl TransactionKind {
@@ -56,6 +57,7 @@ impl TransactionKind {
             Self::DeployProgram => "deploy_program",
             Self::RemoveProgram => "remove_program",
             Self::ReplaceProgram => "replace_program",
+            Self::DeclineRecoveries => "decline_recoveries",
         }
     }
 }

@@ -123,6 +123,12 @@ pub enum Body {
         expected_hash: Option<ProgramHash>,
         hash: ProgramHash,
     },
+    /// Closes the recoveries that are offered to `lease` under `numbers`. Signed with the key that
+    /// registered the lease.
+    DeclineRecoveries {
+        lease: LeaseId,
+        numbers: Vec<DelegationNumber>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -153,6 +159,8 @@ pub struct Delegate {
     /// Successors inherit it. An SDK replaces `None` with its own.
     pub affinity: Option<Affinity>,
     pub program: Option<crate::ProgramTerms>,
+    /// As in [`crate::Terms`].
+    pub recovery_timeout_ms: Option<u32>,
 }
 
 crate::define_layout!(Delegate {
@@ -161,6 +169,7 @@ crate::define_layout!(Delegate {
         affinity] program [],
     added: [
         public,
+        recovery_timeout_ms,
     ],
 });
 
@@ -192,6 +201,8 @@ pub struct Registration {
     pub versions: crate::VersionRange,
     /// A failure domain above the host.
     pub zone: Option<String>,
+    /// The first lease of this process, if it has had one. It identifies the holder of recoveries.
+    pub first_lease: Option<LeaseId>,
 }
 
 crate::define_layout!(Registration {
@@ -200,6 +211,7 @@ crate::define_layout!(Registration {
     added: [
         versions,
         zone,
+        first_lease,
     ],
 });
 
@@ -263,6 +275,7 @@ impl Body {
             | Self::RevokeUnreachable(UnreachableRevoke { lease, .. })
             | Self::RevokeRange { lease, .. }
             | Self::WithdrawRevokes(crate::RevokeWithdrawal { lease, .. })
+            | Self::DeclineRecoveries { lease, .. }
             | Self::Reconfigure { lease, .. } => Some(*lease),
             _ => None,
         }
@@ -288,6 +301,7 @@ impl Body {
             | Self::RevokeUnreachable(_)
             | Self::RevokeRange { .. } => TransactionKind::Revoke,
             Self::WithdrawRevokes(_) => TransactionKind::WithdrawRevoke,
+            Self::DeclineRecoveries { .. } => TransactionKind::DeclineRecoveries,
             Self::ReportUnreachable(_) => TransactionKind::ReportUnreachable,
             Self::DeployProgram(_) => TransactionKind::DeployProgram,
             Self::RemoveProgram(_) => TransactionKind::RemoveProgram,
@@ -330,6 +344,7 @@ impl Body {
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: Some(delegations), .. })
             | Self::Resume { delegations, .. }
             | Self::ReplaceProgram { delegations, .. }
+            | Self::DeclineRecoveries { numbers: delegations, .. }
             | Self::Expire(Expiry::Reassign(delegations))
             | Self::Close(delegations) => delegations.len(),
             Self::Commit(Commit { checkpoints, .. }) => {

@@ -179,6 +179,7 @@ impl From<Body> for super::Body {
                     zone: None,
                     utilization_percent: 0,
                     versions: Default::default(),
+                    first_lease: None,
                 })
             }
             Body::Commit(old) => Self::Commit(old.into()),
@@ -215,6 +216,7 @@ impl From<Delegate> for super::Delegate {
             weight: old.weight,
             has_standby: old.has_standby,
             reassigns: old.reassigns,
+            recovery_timeout_ms: None,
             affinity: old.affinity,
             program: old.program.map(Into::into),
         }

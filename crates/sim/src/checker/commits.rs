@@ -70,6 +70,13 @@ impl Checker {
             }
         }
         commit.checkpoints.retain(|it| failures.iter().all(|(number, _)| *number != it.delegation));
+        // The base of a recovery is the reverted delegation's checkpoint.
+        for checkpoint in &mut commit.checkpoints {
+            if let Some(number) = self.recoveries.find_reverted(checkpoint.delegation) {
+                super::recoveries::count_contents(checkpoint, counters);
+                checkpoint.delegation = number;
+            }
+        }
     }
 
     /// Whether another lease has served the delegation since `commit` was made.

@@ -72,9 +72,13 @@ impl Checker {
     }
 
     pub(super) fn check_delegations(&mut self, now: Time, counters: &mut Counters) {
-        while let Some(new) =
-            self.find_delegation(DelegationNumber(self.leases.delegation_count + 1))
-        {
+        loop {
+            let number = DelegationNumber(self.leases.delegation_count + 1);
+            if self.recoveries.find_reverted(number).is_some() {
+                self.leases.delegation_count += 1;
+                continue;
+            }
+            let Some(new) = self.find_delegation(number) else { break };
             self.leases.delegation_count += 1;
             self.leases.active_delegations.insert(new.assignment.number);
             if new.assignment.origin != new.assignment.number {
@@ -137,6 +141,15 @@ impl Checker {
             (EndReason::LeaseExpired, ..) => "delegation.lease_expired",
             (EndReason::ProgramFailed, ..) => "delegation.program_failed",
         }
+    }
+
+    /// `successor` may report as applied only what was sent before delegation `number` reverted.
+    pub(super) fn record_recovered_successor(
+        &mut self,
+        number: DelegationNumber,
+        successor: DelegationNumber,
+    ) {
+        self.leases.end_times.insert(successor, self.leases.end_times[&number]);
     }
 
     pub fn record_lease_holder(&mut self, lease: Option<LeaseId>) {

@@ -10,6 +10,7 @@ mod leases;
 mod log;
 mod model;
 mod placement;
+mod recoveries;
 mod refusals;
 mod reservations;
 mod revokes;
@@ -46,6 +47,7 @@ pub struct Checker {
     blocks: Vec<Arc<BlockRecord>>,
     log: log::LogHistory,
     leases: leases::LeaseHistory,
+    recoveries: recoveries::RecoveryHistory,
     pub refusals: refusals::RefusalHistory,
     pub revokes: revokes::RevokeHistory,
     unreachable: unreachable::UnreachableHistory,
@@ -71,6 +73,7 @@ impl Checker {
             blocks: Vec::new(),
             log: Default::default(),
             leases: Default::default(),
+            recoveries: Default::default(),
             refusals: Default::default(),
             revokes: Default::default(),
             unreachable: Default::default(),
@@ -120,6 +123,7 @@ impl Checker {
             self.check_failovers(&infos);
             self.timers.check_block(&block);
             infos.iter().for_each(|info| self.check_end_cause(info));
+            self.check_recoveries(&infos, &transactions, counters);
             self.check_delegations(now, counters);
             self.check_placement(counters);
             self.check_programs(counters);

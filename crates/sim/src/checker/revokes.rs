@@ -107,7 +107,7 @@ impl RevokeHistory {
     }
 
     /// Whether a fault or a backlog has delayed the executor's messages to the ledger at all.
-    fn has_delay_since(&self, executor: ProcessIndex, height: Height) -> bool {
+    pub(super) fn has_delay_since(&self, executor: ProcessIndex, height: Height) -> bool {
         self.has_outage_since(executor, height)
             || count_blocks(&self.backlog_heights, executor, height) > 0
     }

@@ -1,8 +1,8 @@
 //! P1: the state of a rollback is a committed checkpoint.
 
 use leasehold_client_core::{Rollback, State};
-use leasehold_protocol::Height;
 use leasehold_protocol::wire::{ExecutorResponse, Snapshot, decode_messages};
+use leasehold_protocol::{Continuation, End, Height};
 
 use super::Checker;
 
@@ -27,7 +27,12 @@ impl Checker {
             })
         };
         let end = self.find_delegation(*delegation).and_then(|info| info.end);
-        let end_height = end.expect("P1: an active delegation is rolled back").height;
+        let End { height: end_height, continuation, .. } =
+            end.expect("P1: an active delegation is rolled back");
+        assert!(
+            !matches!(continuation, Continuation::Recoverable | Continuation::Recovered(_)),
+            "P1: delegation {delegation} is rolled back, but is {continuation:?}"
+        );
         let [first, last] =
             [end_height, self.get_height()].map(|it| self.find_checkpoint(*delegation, it));
         assert!(

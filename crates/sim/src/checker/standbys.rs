@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_client_core::{Event, HandleId, State, TransactionNumber};
-use leasehold_protocol::{DelegationNumber, Height, Sequence};
+use leasehold_protocol::{Continuation, DelegationNumber, End, Height, Sequence};
 
 use super::Checker;
 use crate::cluster::{ProcessIndex, parse_executor_name};
@@ -196,12 +196,22 @@ impl Checker {
         self.check_final_sequence(number);
     }
 
-    /// Only a revert may lose what a client has seen.
-    fn check_final_sequence(&self, number: DelegationNumber) {
+    pub(super) fn get_revealed_sequence(&self, number: DelegationNumber) -> Sequence {
+        self.outputs.delegations.get(&number).map_or(Sequence::ZERO, |revealed| revealed.sequence)
+    }
+
+    /// Only a revert without a recovery may lose what a client has seen.
+    pub(super) fn check_final_sequence(&self, number: DelegationNumber) {
         let Some(revealed) = self.outputs.delegations.get(&number) else { return };
         if !self.get_state().is_active(number)
             && let Some(info) = self.find_delegation(number)
         {
+            let info = match info.end {
+                Some(End { continuation: Continuation::Recovered(successor), .. }) => {
+                    self.find_delegation(successor.number).expect("a successor is retained")
+                }
+                _ => info,
+            };
             assert!(
                 info.end.is_some_and(|end| end.is_reverted)
                     || info.committed_sequence >= revealed.sequence,

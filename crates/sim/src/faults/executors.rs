@@ -71,6 +71,20 @@ impl Faults {
         Some(())
     }
 
+    /// Cuts all executors from the ledger, usually until their leases have expired. Each keeps its state.
+    pub(super) fn cut_all_executors(&mut self, world: &mut World) -> Option<()> {
+        if world.context.checker.list_active_delegations().is_empty() {
+            return None;
+        }
+        self.targets = world.context.cluster.executors.clone().collect();
+        self.end_time = world.context.now + world.context.draw_duration(5_000_000..11_000_000);
+        self.next_time =
+            self.next_time.max(self.end_time + world.context.draw_duration(0..4_000_000));
+        self.targets.clone().into_iter().for_each(|index| self.mark_executor(index));
+        self.separate_groups(&self.targets.clone(), &Vec::from_iter(VOTERS), world);
+        Some(())
+    }
+
     pub(super) fn partition_host(&mut self, world: &mut World) -> Option<()> {
         let host = self.pick_host(world)?;
         let others: Vec<_> = (0..PROCESS_COUNT).filter(|it| !host.contains(it)).collect();

@@ -48,6 +48,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.executor_corrupt_checkpoints", Faults::corrupt_checkpoints),
     ("fault.executor_drain", Faults::drain_executor),
     ("fault.executor_cut_from_ledger", |faults, world| faults.cut(EXECUTORS, VOTERS, world)),
+    ("fault.executor_outage", Faults::cut_all_executors),
     ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
     ("fault.executor_slow_link", Faults::limit_executor_bandwidth),

@@ -101,6 +101,7 @@ fn create_delegate(name: String, keys: KeyList) -> Delegate {
         weight: 1,
         has_standby: false,
         reassigns: false,
+        recovery_timeout_ms: None,
         affinity: None,
         program: None,
     }

@@ -127,6 +127,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             zone: None,
             utilization_percent: 0,
             versions: Default::default(),
+            first_lease: None,
         }),
         Body::Commit(Commit {
             lease,

@@ -148,7 +148,7 @@ impl LeaseKeeper {
             self.registration.handle_refusal(id, error, now);
         }
         let Ok(Effect::Registered { lease, expiry_height }) = receipt.result else { return None };
-        let send_time = self.registration.handle_success(id)?;
+        let send_time = self.registration.handle_success(id, lease)?;
         tracing::info!(%lease, height = %receipt.height, "registered a lease");
         self.lease = Some(Lease {
             id: lease,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Body, Consistency, Error, Height, NodeIndex, Query, Time, Transaction};
+use leasehold_protocol::{
+    Body, Consistency, Error, Height, LeaseId, NodeIndex, Query, Time, Transaction,
+};
 
 use super::voters::Voters;
 use crate::engine::EngineConfig;
@@ -23,6 +25,8 @@ pub(in crate::engine) struct Registration {
     nonce: u64,
     /// The ledger's refusal of this program's versions, which no retry changes.
     pub version_error: Option<Error>,
+    /// Identifies this process as the holder of its reverted delegations.
+    first_lease: Option<LeaseId>,
 }
 
 impl Registration {
@@ -35,6 +39,7 @@ impl Registration {
             retry_at: Time::ZERO,
             nonce,
             version_error: None,
+            first_lease: None,
         }
     }
 
@@ -100,6 +105,7 @@ impl Registration {
                 zone: self.config.zone.clone(),
                 utilization_percent,
                 versions: self.config.versions,
+                first_lease: self.first_lease,
             }),
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));
@@ -108,8 +114,9 @@ impl Registration {
     }
 
     /// If `id` is the awaited `Register`, returns the time before its first transmission.
-    pub fn handle_success(&mut self, id: RequestId) -> Option<Time> {
+    pub fn handle_success(&mut self, id: RequestId, lease: LeaseId) -> Option<Time> {
         self.request_id.take_if(|awaited| *awaited == id)?;
+        self.first_lease.get_or_insert(lease);
         Some(self.transaction.take()?.1)
     }
 

@@ -127,6 +127,9 @@ impl Opening<'_> {
             (Some(lease), _) if lease != assignment.lease => {
                 Err(Error::StaleDelegation(assignment.number))
             }
+            (_, Some(index)) if self.delegations[index].offer.is_some() => {
+                Err(Error::StaleDelegation(assignment.number))
+            }
             (_, Some(index)) => Ok(Some(index)),
             _ if self.loader.is_loading(assignment.number) => Ok(None),
             _ if assignment.start_height <= height => {

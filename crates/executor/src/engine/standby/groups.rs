@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
 use leasehold_protocol::{
-    Error, GroupChange, GroupId, GroupInfo, GroupReport, LeaseId, Location, Time,
+    Error, GroupChange, GroupId, GroupInfo, GroupReport, LeaseId, Location, PrimaryTerm, Time,
 };
 
 use super::candidates::Candidates;
@@ -53,6 +53,10 @@ impl Groups {
 
     pub fn contains(&self, id: GroupId) -> bool {
         self.groups.contains_key(&id)
+    }
+
+    pub fn find_term(&self, id: GroupId) -> PrimaryTerm {
+        self.groups.get(&id).map(|group| (id, group.info.term))
     }
 
     pub fn list_ids(&self) -> Vec<GroupId> {

@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_protocol::wire::{OpenStream, RequestId, StreamStatus};
 use leasehold_protocol::{
-    Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport, Height,
-    LeaseInfo, Location, Time,
+    DelegationNumber, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport,
+    Height, LeaseInfo, Location, PrimaryTerm, Time,
 };
+use rustc_hash::FxHashMap;
 
 use super::groups::Groups;
 use super::monitor::{Isolation, LedgerPing, PeerMonitor};
 use super::receiver::{Phase, Receiver};
-use super::replica::Replica;
+use super::replica::{Replica, ReplicaMember};
 use super::{MAX_SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
 
@@ -333,6 +334,18 @@ impl Replicas {
         if let Some(receiver) = self.receivers.remove(&group) {
             receiver.close_stream(context);
         }
+    }
+
+    /// Empties the usable replicas. Yields their members, with the term that a promotion would install.
+    pub fn take_members(
+        &mut self,
+    ) -> impl Iterator<Item = (PrimaryTerm, FxHashMap<DelegationNumber, ReplicaMember>)> {
+        let usable =
+            self.receivers.iter_mut().filter(|(_, receiver)| receiver.phase != Phase::Corrupt);
+        usable.map(|(&group, receiver)| {
+            let replica = std::mem::replace(&mut receiver.replica, Replica::new());
+            (Some((group, GroupEpoch(receiver.number.0 + 1))), replica.into_members())
+        })
     }
 
     /// To be called when this executor's lease has ended.

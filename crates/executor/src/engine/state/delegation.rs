@@ -6,8 +6,8 @@ use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
-    Assignment, Ending, Height, PrincipalId, ProgramStatus, ProgramTerms, SlotIndex, Terms, Time,
-    UpgradeResult,
+    Assignment, Ending, Height, PrincipalId, ProgramStatus, ProgramTerms, RecoveryOffer, SlotIndex,
+    Terms, Time, UpgradeResult,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -67,6 +67,8 @@ pub(in crate::engine) struct Delegation {
     pub is_suspended: bool,
     /// It has a fault that the return of its writers does not mend.
     pub is_revoke_required: bool,
+    /// Present if it has reverted, and only waits for the checkpoint of its recovery.
+    pub offer: Option<Box<RecoveryOffer>>,
     /// That of its final checkpoint, if it is moved.
     pub move_ending: Ending,
     /// When it started here.
@@ -105,6 +107,7 @@ impl Delegation {
             is_promoted: false,
             is_suspended: false,
             is_revoke_required: false,
+            offer: None,
             move_ending: Ending::Moved,
             start_time: Time::ZERO,
             serial: 0,

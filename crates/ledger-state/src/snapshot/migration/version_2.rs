@@ -217,6 +217,7 @@ impl From<Terms> for protocol::Terms {
             closed_slots: old.closed_slots,
             has_standby: old.has_standby,
             reassigns: old.reassigns,
+            recovery_timeout_ms: None,
             program: old.program.map(Into::into),
         }
     }

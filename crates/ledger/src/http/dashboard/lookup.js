@@ -36,10 +36,12 @@ async function fetchContext() {
   return { blockTimeMs, leaseTtlBlocks, principals };
 }
 
-function describeState({ state, reason, resumable, reserved }) {
+function describeState({ state, reason, resumable, reserved, recoverable, recovered }) {
   const details = [
     reason && formatName(reason),
     reserved ? "being reassigned" : resumable && "resumable",
+    recoverable && "its executor may still recover it",
+    recovered && "recovered without a loss",
   ];
   const level = { active: "good", returned: "good", reverted: "critical" }[state];
   return [

@@ -183,6 +183,7 @@ impl Workload {
             Event::Connection(ConnectionState::Disconnected) => {
                 return context.checker.revokes.remove_writer(self.process, id);
             }
+            Event::Connection(ConnectionState::Recovering) => "client.recovering",
             Event::Connection(_) => "client.connection_state",
             Event::FailedOver { .. } => "client.failed_over",
             Event::Standby(_) => "client.standby_changed",

@@ -205,6 +205,10 @@ impl Workload {
             weight: context.rng.random_range(1..=8),
             has_standby: context.rng.random(),
             reassigns: context.rng.random_ratio(1, 3),
+            recovery_timeout_ms: draw_element(
+                &mut context.rng,
+                &[None, None, Some(0), Some(2_000), Some(20_000), Some(20_000)],
+            ),
             prefixes,
             unlocked_keys,
             operations,

@@ -1,0 +1,206 @@
+//! Keeps the state of reverted delegations, and commits it when the ledger offers their recovery.
+//!
+//! A retained state is frozen: no channel, timer or stream refers to it. An offer makes it a row of
+//! the table again, under the reserved number, which no client can open. That row gets its base as
+//! a promoted one does, and its one checkpoint is final.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, ITEMS_PER_WRITE};
+use leasehold_protocol::wire::CloseReason;
+use leasehold_protocol::{
+    Body, DelegationNumber, Ending, Error, Height, PrimaryTerm, PromotedMember, RecoveryOffer,
+    Sequence, Time,
+};
+use rustc_hash::FxHashMap;
+
+use super::Engine;
+use super::ledger::timers::REVOKE_RETRY_BLOCKS;
+use super::standby::ReplicaMember;
+use super::state::delegation::MemberState;
+use super::state::delegations::DelegationIndex;
+use super::state::schedule::Urgency;
+use super::state::timer::Timer;
+
+/// A lease that this process has given up, or has never learned of, expires within fewer blocks, and
+/// its delegations are then offered to the present one.
+const MAX_BLOCKS_WITHOUT_OFFER: u64 = FEED_RETENTION_BLOCKS;
+/// Each takes a signature and one write.
+const MAX_DECLINES_PER_BLOCK: usize = 32;
+
+struct RetainedState {
+    term: PrimaryTerm,
+    state: MemberState,
+    timer: Option<Timer>,
+    /// That of a program's failure. The log has a finish, and the ledger knows every other ending.
+    failure: Option<Ending>,
+    program_error: Option<Box<str>>,
+    blocks_without_offer: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Recoveries {
+    /// By the number of the reverted delegation.
+    retained: FxHashMap<DelegationNumber, RetainedState>,
+    /// The present block has an offer, so the ledger may have more.
+    has_new_offer: bool,
+    /// The reserved numbers that the feed has yet to close, with the height of their next decline.
+    declined: BTreeMap<DelegationNumber, Height>,
+}
+
+impl Recoveries {
+    pub fn count_retained(&self) -> usize {
+        self.retained.len()
+    }
+
+    /// The ledger has ended the offer with the reserved `number`, if that is one.
+    pub fn remove_offer(&mut self, number: DelegationNumber) {
+        self.declined.remove(&number);
+    }
+}
+
+impl Engine {
+    /// Removes a delegation that has reverted or may have, and keeps its state for an offer.
+    pub(super) fn retain_delegation(
+        &mut self,
+        number: DelegationNumber,
+        reason: &CloseReason,
+        now: Time,
+    ) {
+        let gate = self
+            .delegations
+            .find_index(number)
+            .and_then(|index| self.delegations[index].get_gate());
+        let term = gate
+            .and_then(|gate| self.standby.groups.find_term(self.channels.gates[gate.into()].group));
+        // A state that the ledger keeps refusing could overwrite committed transactions.
+        let is_suspect = self.checkpointer.commits.refusals.has_reached_threshold(number);
+        let Some(mut delegation) = self.remove_delegation(number, reason).filter(|_| !is_suspect)
+        else {
+            return;
+        };
+        let (number, term) = delegation
+            .offer
+            .as_ref()
+            .map_or((number, term), |offer| (offer.reverted_number, offer.term));
+        let ending = delegation.machine.get_ending();
+        let retained = RetainedState {
+            term,
+            timer: delegation.timer,
+            failure: ending.filter(|ending| matches!(ending, Ending::ProgramFailed(_))).cloned(),
+            program_error: delegation.program_error.take(),
+            state: delegation.into_member_state(now),
+            blocks_without_offer: 0,
+        };
+        self.recoveries.retained.insert(number, retained);
+    }
+
+    /// Follows the end of the lease, in whose last blocks this executor may have been promoted.
+    pub(super) fn retain_replicas(&mut self) {
+        self.recoveries.declined.clear();
+        for (term, members) in self.standby.replicas.take_members() {
+            for (number, ReplicaMember { state, timer, .. }) in members {
+                let (failure, program_error) = (None, None);
+                let retained = RetainedState {
+                    term,
+                    state,
+                    timer,
+                    failure,
+                    program_error,
+                    blocks_without_offer: 0,
+                };
+                self.recoveries.retained.insert(number, retained);
+            }
+        }
+    }
+
+    /// Handles an offer in the block at `height`.
+    pub(super) fn answer_offer(&mut self, height: Height, offer: Box<RecoveryOffer>, now: Time) {
+        let (notice, recoveries) = (offer.notice, &mut self.recoveries);
+        recoveries.has_new_offer = true;
+        let retained = recoveries.retained.remove(&offer.reverted_number);
+        let retained = retained.filter(|retained| retained.term == offer.term);
+        let Some((mut retained, lease)) = retained.zip(self.lease.get_id()) else {
+            self.voters.transfers.loader.skip_grant(notice);
+            return self.queue_decline(notice.number);
+        };
+        self.voters.transfers.loader.add_grant(height, notice);
+        retained.state.assignment.number = notice.number;
+        retained.state.machine.set_number(notice.number);
+        // No client asks for a watermark, so nothing of the base is needed before it has arrived.
+        let member = PromotedMember {
+            notice,
+            committed_sequence: Sequence::ZERO,
+            committed_height: height,
+            committed_counts: Vec::new(),
+            is_revoked: false,
+        };
+        let state = (retained.state, retained.timer);
+        let index = self.delegations.insert_promoted(state, &member, (lease, height), now);
+        let delegation = &mut self.delegations[index];
+        (delegation.offer, delegation.program_error) = (Some(offer), retained.program_error);
+        // Unlike `Moved`, this continues here if no other executor has registered again yet.
+        let ending = retained.failure.unwrap_or(Ending::Rebalanced);
+        self.delegations.end_delegation(index, ending, Urgency::Final);
+    }
+
+    /// Declines the offers among `indexes`, which no revoke can end. Returns the other delegations.
+    pub(super) fn decline_offers(
+        &mut self,
+        mut indexes: Vec<DelegationIndex>,
+    ) -> Vec<DelegationIndex> {
+        let offered = indexes.extract_if(.., |index| self.delegations[*index].offer.is_some());
+        let numbers =
+            Vec::from_iter(offered.map(|index| self.delegations[index].assignment.number));
+        for number in numbers {
+            self.remove_offered(number);
+            self.queue_decline(number);
+        }
+        indexes
+    }
+
+    pub(super) fn remove_offered(&mut self, number: DelegationNumber) {
+        self.recoveries.remove_offer(number);
+        self.remove_delegation(number, &CloseReason::Error(Error::StaleDelegation(number)));
+    }
+
+    fn queue_decline(&mut self, number: DelegationNumber) {
+        self.counters.declined_recoveries += 1;
+        self.recoveries.declined.insert(number, Height::ZERO);
+    }
+
+    /// Follows each block.
+    pub(super) fn discard_unoffered(&mut self) {
+        if !std::mem::take(&mut self.recoveries.has_new_offer) {
+            self.recoveries.retained.retain(|_, retained| {
+                retained.blocks_without_offer += 1;
+                retained.blocks_without_offer <= MAX_BLOCKS_WITHOUT_OFFER
+            });
+            self.recoveries.retained.shrink_to_fit();
+        }
+    }
+
+    /// Follows the block at `height`, unless the feed has a later one.
+    pub(super) fn send_declines(&mut self, height: Height) {
+        let Some(lease) = self.lease.get_id() else { return };
+        let max_length =
+            self.delegations.get_budget().max_delegations_per_write.min(ITEMS_PER_WRITE) as usize;
+        let mut due_numbers = Vec::new();
+        let due = self
+            .recoveries
+            .declined
+            .iter_mut()
+            .filter(|(_, retry_height)| **retry_height <= height);
+        for (&number, retry_height) in due.take(MAX_DECLINES_PER_BLOCK * max_length) {
+            *retry_height = height + REVOKE_RETRY_BLOCKS;
+            due_numbers.push(number);
+        }
+        for numbers in due_numbers.chunks(max_length) {
+            tracing::warn!(?numbers, "cannot recover these delegations; declining their offers");
+            self.relay_transaction(
+                Body::DeclineRecoveries { lease, numbers: numbers.into() },
+                height,
+            );
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! An executor keeps the state of a reverted delegation, and commits it under the offered number.
+
+use leasehold_protocol::wire::Open;
+use leasehold_protocol::*;
+
+use crate::client::*;
+use crate::cluster::Cluster;
+use crate::fixture::*;
+use crate::standby::{PRIMARY, STANDBY, start_match};
+use crate::uploads::Match;
+
+/// Returns a delegation whose transaction `applied` the ledger has reverted in a partition.
+fn revert_in_partition(
+    fixture: &mut Fixture,
+    recovery_timeout_ms: Option<u32>,
+    finishes: bool,
+) -> (Assignment, Writer) {
+    let assignment =
+        fixture.delegate_with(Delegate { recovery_timeout_ms, ..create_delegate("m", 1) });
+    let mut writer = fixture.open_writer(assignment);
+    fixture.is_partitioned = true;
+    let submit = if finishes { Fixture::finish } else { Fixture::apply };
+    submit(fixture, &mut writer, &encode_put(0, b"applied")).unwrap();
+    while fixture.get_info(assignment).end.is_none() {
+        fixture.run_blocks(1);
+    }
+    (assignment, writer)
+}
+
+fn get_continuation(fixture: &Fixture, assignment: Assignment) -> Continuation {
+    fixture.get_info(assignment).end.unwrap().continuation
+}
+
+#[track_caller]
+fn get_recovery(fixture: &Fixture, assignment: Assignment) -> DelegationInfo {
+    match get_continuation(fixture, assignment) {
+        Continuation::Recovered(successor) => fixture.get_info(successor),
+        other => panic!("expected Recovered, not {other:?}"),
+    }
+}
+
+fn count_retained(fixture: &Fixture) -> usize {
+    fixture.engine.get_status(fixture.now).retained_count
+}
+
+#[test]
+fn commits_its_log_with_the_slots_and_continues_the_match_after_a_partition() {
+    let mut fixture = Fixture::new();
+    let (assignment, _) = revert_in_partition(&mut fixture, Some(20_000), false);
+    assert_eq!(fixture.read_value("m/0"), None);
+    fixture.is_partitioned = false;
+    fixture.run_blocks(20);
+    let recovery = get_recovery(&fixture, assignment);
+    assert_eq!(fixture.read_value("m/0").unwrap(), b"applied");
+    assert_eq!((recovery.slots[0].count, &recovery.slots[0].epoch_starts[..]), (1, &[0][..]));
+    let successor = recovery.end.unwrap().continuation.get_successor().unwrap();
+    assert!(fixture.open_channel(create_open(recovery.assignment)).is_err());
+    let (_, opened) =
+        fixture.open_channel(Open { writer: None, ..create_open(successor) }).unwrap();
+    assert_eq!((opened.snapshot.sequence, count_retained(&fixture)), (Sequence(1), 0));
+}
+
+#[test]
+fn recovers_a_finish_that_it_had_acknowledged() {
+    let mut fixture = Fixture::new();
+    let (assignment, _) = revert_in_partition(&mut fixture, Some(20_000), true);
+    fixture.is_partitioned = false;
+    fixture.run_blocks(20);
+    assert_eq!(get_recovery(&fixture, assignment).end.unwrap().reason, EndReason::Finished);
+    assert_eq!(fixture.read_value("m/0").unwrap(), b"applied");
+}
+
+#[test]
+fn discards_a_state_for_which_no_offer_arrives() {
+    let mut fixture = Fixture::new();
+    let (assignment, writer) = revert_in_partition(&mut fixture, None, false);
+    assert_eq!(get_continuation(&fixture, assignment), Continuation::Resumable);
+    fixture.is_partitioned = false;
+    fixture.run_blocks(20);
+    fixture.expect_close(&writer);
+    assert_eq!(count_retained(&fixture), 1);
+    fixture.run_blocks(40);
+    assert_eq!((count_retained(&fixture), fixture.read_value("m/0")), (0, None));
+}
+
+#[test]
+fn commits_a_checkpoint_that_missed_the_deadline_of_its_own_revoke() {
+    let mut fixture = Fixture::new();
+    let mut game = Match::start(&mut fixture, "m");
+    fixture.link.max_request_bytes = Some(1000);
+    game.write_bytes(&mut fixture, 6000);
+    while fixture.get_info(game.assignment).end.is_none() {
+        fixture.run_blocks(1);
+    }
+    assert_eq!(game.count_uncommitted(&fixture), 1);
+    fixture.link.max_request_bytes = None;
+    fixture.run_blocks(30);
+    let recovery = get_recovery(&fixture, game.assignment);
+    let end = recovery.end.unwrap();
+    assert_eq!((recovery.committed_sequence, end.reason), (Sequence(1), EndReason::Revoked));
+}
+
+/// Partitions both executors until the delegation reverts. The lease of `first` expires first, so
+/// the other one is the holder.
+fn revert_pair(first: usize) -> (Cluster, Assignment) {
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    let first_lease = cluster.executors[first].get_lease().unwrap();
+    let other_lease = cluster.executors[1 - first].get_lease().unwrap();
+    // The executors learn of no block from here on.
+    cluster.executors.iter_mut().for_each(|executor| executor.is_partitioned = true);
+    cluster.apply_put(PRIMARY, &mut writer, b"applied");
+    cluster.run_blocks(1);
+    renew_lease(&mut cluster, other_lease);
+    while cluster.executors[0].get_info(assignment).end.is_none() {
+        cluster.run_blocks(1);
+    }
+    assert_ne!(cluster.executors[0].get_info(assignment).assignment.lease, first_lease);
+    assert_eq!(cluster.read_value(), None);
+    (cluster, assignment)
+}
+
+fn renew_lease(cluster: &mut Cluster, lease: LeaseId) {
+    let fixture = &mut cluster.executors[0];
+    let commit = Commit {
+        lease,
+        reference_height: fixture.state.get_height(),
+        is_draining: false,
+        intake_limit: 0,
+        commit_lag_ms: 0,
+        checkpoints: Vec::new(),
+        utilization_percent: 0,
+        confirms_allowances: false,
+    };
+    let signed = fixture.sign_body(&create_config(1, 0).key, Body::Commit(commit));
+    cluster.seal_block(Some(&signed)).unwrap().unwrap();
+}
+
+#[test]
+fn last_primary_on_the_ledger_recovers_although_it_has_only_a_replica() {
+    for (first, holder_name) in [(PRIMARY, "executor-2"), (STANDBY, "executor-1")] {
+        let (mut cluster, assignment) = revert_pair(first);
+        cluster.executors.iter_mut().for_each(|executor| executor.is_partitioned = false);
+        cluster.run_blocks(20);
+        assert_eq!(get_recovery(&cluster.executors[0], assignment).executor, holder_name);
+        assert_eq!(cluster.read_value().unwrap(), b"applied");
+    }
+}
+
+#[test]
+fn declines_an_offer_for_another_term() {
+    let (mut cluster, assignment) = revert_pair(PRIMARY);
+    cluster.executors[STANDBY].alter_event = Some(|event| {
+        if let LeaseEvent::RecoveryOffered(offer) = event {
+            offer.term = offer.term.map(|(group, term)| (group, GroupEpoch(term.0 + 1)));
+        }
+    });
+    cluster.executors[STANDBY].is_partitioned = false;
+    cluster.run_blocks(20);
+    assert_eq!(get_continuation(&cluster.executors[0], assignment), Continuation::Resumable);
+    assert_eq!(cluster.read_value(), None);
+}
