@@ -81,6 +81,7 @@ Read or seen once, without a case.
 
 ## Not tested
 
+- No run of the scenarios in `tests/cases/loads/scenarios` is recorded. `.ci/release` runs them.
 - A link that slows just before a short pause of its executor has only a scripted test, because no known seed draws that run any more.
 - A hidden tab in a real browser, real systemd, a backup above 743 MB, and a real chain of 24 hours.
 - Private records: an executor as the reader, and the audit without an administrator's key.

@@ -33,6 +33,7 @@ One conversion had lost an `await`, which gave `ERROR`. The case of bug 293 show
 
 They have a required rate in `timing-dependent.txt`, and run in `.ci/release`. Retrying them in CI would have hidden a regression that fails half of the runs,
 and would have kept 930 s of the cases' 9,500 s. A case of an open bug must show it once in ten runs, which detects both a fix and a broken set-up.
+The first run found one: `watches/prefix-watches-scan-every-match` was listed under bug 53, but covers its fixed part and passed 10 of 10 runs.
 
 ## The loads
 
@@ -45,7 +46,7 @@ Their first run showed that three had decayed:
 | `token-life-cycle-check` | It expected `unauthorized` from a handle that is documented to close with `CheckpointExpiredError`. | It accepts that error, only after a revert and for a token that has ended. |
 | `memory-under-churn` | 1,216 B per match between 85 and 170 s, and as much on release 0.1. An executor grows from 9 to 20 MiB until 270 s, and then stays there. | It runs for 600 s, with the same limit. |
 
-The eight scenarios in `loads/scenarios` have not run since they were written.
+The eight scenarios in `loads/scenarios` load without an error, but no run of them is recorded.
 
 ## The critical path of CI
 
