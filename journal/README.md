@@ -14,6 +14,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [The peak on 29 machines](separate-machines.md)
 - [The peak on about 1,000 machines](thousand-machines.md)
 - [The time of every operation](operation-times.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Millisecond tails when the benchmark fills the machine](busy-cores.md)
 
 ## Consensus and the ledger

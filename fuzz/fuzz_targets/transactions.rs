@@ -39,7 +39,7 @@ fn create_state() -> State {
         predecessor: None,
         region: None,
         utilization_percent: 0,
-        first_lease: None,
+        ..Default::default()
     });
     let delegate = Body::Delegate(Delegate {
         private_prefixes: Default::default(),

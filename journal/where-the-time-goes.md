@@ -1,0 +1,58 @@
+# Where the time goes
+
+The main job at full size: `live-game`, with 40,000 recorded matches, standbys, joins, 50,000 reads/s and four faults, on one quiet machine with 32 cores of an AMD EPYC.
+It ran on `83ef051c`, with `node tests/profile/main.mjs target/release/leasehold live-game.toml`, alternating with `cc5a119c`. No run was on separate machines.
+
+| p99 commit lag | Run 1 | Run 2 | Run 3 | Limit |
+|---|---|---|---|---|
+| `cc5a119c` | 2.54 s | 1.69 s | 1.86 s | |
+| `83ef051c` | 2.02 s | 1.80 s | 1.58 s | 0.63 s |
+
+The host withheld processor time in the first run of each. The two commits do not differ by more than their spread.
+
+**The limit** is calculated. One checkpoint of every match fills the 800 writes of a block. Joins, starts and direct writes leave 706, so a round takes at least 0.45 s.
+An idle system adds 0.18 s from a snapshot to its notice. The best run is at 2.5 times that limit. A typical tick took 0.85 s in it, and 90% took under 1.33 s.
+
+## One block
+
+Run 3. Times are milliseconds since the previous block's seal: the median block, and in parentheses the slowest 1%. With 8 executors and 5 voters, the node at 90% is the last one,
+so the tail is the distance from half to last. A node was counted as last in each block.
+
+| Phase | Nodes | Half are done | 90%, and the last | Without a shortage | Why the last was last |
+|---|---|---|---|---|---|
+| The credit arrives | Executors | 196 (331) | 197 (331) | About 20 | All wait for the previous block's commit. |
+| Checkpoints are encoded | Executors | 334 (494) | 426 (589) | Before 400 | No fixed one: the most frequent was last in 26% of the blocks. Its loop is 86% busy, and the credit left it 200 ms. |
+| The block is sealed | Leader | 521 (628) | 521 (628) | 400 | It executes what arrived before the seal time, and waits for cores. |
+| It is executed | Followers | 667 (836) | 689 (879) | About 415 | No fixed one (36%). All wait for cores. |
+| It is published | Voters | 684 (841) | 692 (879) | About 420 | The third execution. The sync has ended by then, or within 17 ms. |
+| Clients are told | Executors | 692 (849) | 696 (853) | About 421 | No fixed one (23%) |
+
+"Without a shortage" is from the same scenario with 300 matches, except the first two rows, which follow from it. A block had 27,900 checkpoints of about 103 B, and 16% of them
+missed the block that their credit was for. The other runs had 24,800 and 25,700, with 33% and 18%. Their medians were at most 71 ms later.
+
+## Computing, sending, disk and waiting
+
+Shares of each thread's wall time in the measured window, from `/proc`, four times a second. Kernel time is mostly sockets. Restarted processes were not sampled.
+
+| Threads | Count | Computing | Kernel | Disk | Waiting for a core | Waiting for input |
+|---|---|---|---|---|---|---|
+| Executor's event loop | 8 | 44% | 42% | 0% | 1% | 13% |
+| Ledger's sequencer | 5 | 56% | 1% | 0% | 16% | 27% |
+| Its decoding threads | 33 | 3% | 1% | 0% | **75%** | 21% |
+| Its client threads | 38 | 3% | 3% | 0% | 9% | 85% |
+| Its Raft thread | 5 | 4% | 7% | 0% | 18% | 71% |
+| Its peer connections | 5 | 3% | 10% | 0% | 21% | 66% |
+| Its disposal thread | 5 | 6% | 0% | 0% | 17% | 77% |
+| `bench`: generators | 9 | 30% | 30% | 0% | 0% | 40% |
+| `bench`: fault proxies | 6 | 9% | 76% | 0% | 1% | 14% |
+| `bench`: checkers | 9 | 9% | 1% | 0% | 34% | 56% |
+
+## What stands in the way
+
+1. **The five ledger nodes are busy, on too few cores.** `bench` dedicates 23 cores to generators, executors and proxies. The ledger's threads and the checkers add up to 8.9 cores, on the other 9.
+   The decoding threads have idle priority, and so get 1.3 cores while they wait for 25. The sequencer decodes nearly alone: 121 ms after the seal time on the leader, and then 146 ms on the followers.
+2. **That delay feeds itself.** A block opens only after the previous commit, so the executors get 200 ms instead of 380, their commits are late, and more is left to execute after the seal.
+3. **It is not a tail, and not the faults.** Half to last is 22 ms among the followers. The worst p99 of any 5 s was 1.3 to 1.9 s throughout run 3, before, during and between the faults.
+4. **The proxies take 5.1 cores,** over half of what the whole ledger gets, only so that one executor can be isolated for 10 s.
+
+So give each node less to do: decode and store a checkpoint in less time, and inject faults without relaying every packet. Bytes are the next bound: at 103 B, the 706 writes hold 70% of the matches.
