@@ -23,13 +23,20 @@ pub struct Upgrade {
     start_height: Height,
     /// The range with which each process last started.
     releases: [VersionRange; EXECUTORS.end],
+    are_executors_first: bool,
     is_finalized: bool,
 }
 
 impl Upgrade {
     pub fn draw(rng: &mut SmallRng) -> Self {
         let start_height = Height(if HAS_TWO_VERSIONS { rng.random_range(1..60) } else { 0 });
-        Self { start_height, releases: [NEW_RELEASE; EXECUTORS.end], is_finalized: false }
+        let are_executors_first = HAS_TWO_VERSIONS && rng.random();
+        Self {
+            start_height,
+            are_executors_first,
+            releases: [NEW_RELEASE; EXECUTORS.end],
+            is_finalized: false,
+        }
     }
 }
 
@@ -55,14 +62,15 @@ impl World {
 
     /// Returns the next process to restart with the new release.
     pub fn find_outdated_process(&self) -> Option<ProcessIndex> {
-        let Upgrade { start_height, releases, .. } = &self.context.upgrade;
+        let Upgrade { start_height, releases, are_executors_first, .. } = &self.context.upgrade;
         let is_outdated = |&process: &ProcessIndex| {
             releases[process] != NEW_RELEASE
                 && self.processes[process].is_running()
                 && self.processes[process].get_executor().is_none_or(|node| !node.is_draining)
         };
         let is_due = self.context.checker.get_height() >= *start_height;
-        (0..EXECUTORS.end).find(is_outdated).filter(|_| is_due)
+        let mut outdated = (0..EXECUTORS.end).filter(is_outdated);
+        if *are_executors_first { outdated.next_back() } else { outdated.next() }.filter(|_| is_due)
     }
 
     /// Does what the handshakes and an executor's supervisor do, and checks P7.
@@ -77,7 +85,7 @@ impl World {
             match &mut self.processes[process].program {
                 Program::Ledger(node) => node.sequencer.set_peer_versions(peers.clone()),
                 Program::Executor(node) if node.engine.get_version_error().is_some() => {
-                    self.context.increment_counter("upgrade.executor_refused");
+                    self.context.increment_counter("release.executor_refused");
                     self.stop_process(process);
                     self.start_process(process);
                 }
@@ -93,7 +101,7 @@ impl World {
         );
         if version == NEW_RELEASE.max && !self.context.upgrade.is_finalized {
             self.context.upgrade.is_finalized = true;
-            self.context.increment_counter("upgrade.finalized");
+            self.context.increment_counter("release.finalized");
         }
     }
 }
