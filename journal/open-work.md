@@ -40,6 +40,7 @@ Steps 1 to 6 must land together, since there is to be one storage path. The bran
 
 Read or seen once, without a case.
 
+- If an executor's large packets are lost while it suspects a standby, its echo blocks each new route to the ledger and starts no small packets, so even small checkpoints stall ([uploads](resumable-uploads.md#what-remains)).
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
@@ -47,12 +48,10 @@ Read or seen once, without a case.
 - Two hanging lookups in Node can delay a third. After an outage, Node can keep a silent address first, which costs each connection up to 2.5 s.
 - The pause after a long call is a quarter of its processor time, not of its wall time (`charge_call`). On a starved core the executor fenced itself for an instant in 6 of 9 runs.
 - A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`), and a successor that was promoted under 4 s before a cut is revoked instead of moved (`prefers_move`).
-- Upload parts that go directly to the leader do not count as a sign of life (`confirm_transfer`).
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - A block's new outcomes use its payments before older queued refunds do, so sustained overload may starve those (`execute/settlement.rs`).
-- If all four followers lose their packets above 1,400 bytes to the leader, matches with records of 30 kB revert (one run).
 - On `dd2522a3`, simulator seed 1115440 returns records after 15.03 s (P4). The report of the lost executor came late, and why was not traced.
 - A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.

@@ -25,7 +25,7 @@ mod writes;
 
 pub use digest_records::MAX_RECORDED_DIGESTS;
 pub use memory_disk::MemoryDisk;
-pub use message::{Body, Message, RaftKind, RaftMessage};
+pub use message::{Body, ForwardMode, Message, RaftKind, RaftMessage};
 pub use node::Consensus;
 pub use reads::READ_BATCH_INTERVAL;
 pub use routes::Routes;

@@ -34,12 +34,25 @@ impl Message {
         matches!(&self.body, Body::Forwarded { .. })
     }
 
+    pub fn needs_small_packets(&self) -> bool {
+        matches!(&self.body, Body::Forwarded { mode: ForwardMode::SmallPackets, .. })
+    }
+
     /// Appends, empty ones too, share one connection so that they stay in order. A small forwarded
     /// message may be a lease's renewal or credit, which must not wait behind them.
     pub fn is_bulk(&self) -> bool {
         self.is_append()
-            || matches!(&self.body, Body::Forwarded { data, is_ordered } if *is_ordered || data.len() > MAX_CONTROL_BYTES)
+            || matches!(&self.body, Body::Forwarded { data, mode } if *mode != ForwardMode::Unordered || data.len() > MAX_CONTROL_BYTES)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForwardMode {
+    Unordered,
+    /// The message overtakes only earlier ones that are `Unordered`.
+    Ordered,
+    /// As `Ordered`, in packets that every path carries.
+    SmallPackets,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,8 +106,7 @@ pub enum Body {
     /// Between the applications of two nodes.
     Forwarded {
         data: Bytes,
-        /// It overtakes no earlier message that has this flag.
-        is_ordered: bool,
+        mode: ForwardMode,
     },
     /// From the leader: three voters have computed this digest, and each that has should sync it.
     Matched(AgreedDigest),

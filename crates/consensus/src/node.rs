@@ -25,8 +25,9 @@ use crate::recovery::{Answer, Recovery};
 use crate::stall::{StallDetector, report_sync, send_progress};
 use crate::writes::Writes;
 use crate::{
-    Action, Body, Config, Entry, Event, Execution, LogIndex, LogPosition, Message, RaftKind,
-    RaftMessage, ReadId, Role, SnapshotKind, SnapshotMetadata, Status, StoredState, Term, WriteId,
+    Action, Body, Config, Entry, Event, Execution, ForwardMode, LogIndex, LogPosition, Message,
+    RaftKind, RaftMessage, ReadId, Role, SnapshotKind, SnapshotMetadata, Status, StoredState, Term,
+    WriteId,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -313,8 +314,8 @@ impl Consensus {
     }
 
     /// Sends `data` to the application of `to`. It may be lost, duplicated or reordered.
-    pub fn forward(&mut self, to: NodeIndex, data: Bytes, is_ordered: bool) {
-        self.local.send(to, Body::Forwarded { data, is_ordered });
+    pub fn forward(&mut self, to: NodeIndex, data: Bytes, mode: ForwardMode) {
+        self.local.send(to, Body::Forwarded { data, mode });
     }
 
     /// Sends `data` to every other voter, as a `Body::Gossip`.

@@ -31,7 +31,6 @@ struct Harness {
     engine: Engine,
     now: Time,
     height: Height,
-    transfers: leasehold_ledger_core::Transfers,
     feed_id: RequestId,
     events: Vec<LeaseEvent>,
     task_time: Duration,
@@ -103,13 +102,18 @@ impl Harness {
                 let parts = ranges.into_iter().map(read_range).collect();
                 self.respond(LedgerResponse::GrantParts { id, parts });
             }
-            LedgerRequest::CommitPart { id, bytes } => {
-                self.transfers.add_commit_part(id, &bytes);
-                self.respond(LedgerResponse::Received { id });
+            LedgerRequest::Upload { id, part, .. } => {
+                let offset = part.get_end_offset();
+                self.respond(LedgerResponse::Uploaded { id, offset, has_gap: false });
+                let (id, failures) = (part.header.id, Vec::new());
+                self.events.extend(part.is_last().then_some(LeaseEvent::Committed {
+                    id,
+                    expiry_height,
+                    failures,
+                }));
             }
             LedgerRequest::Commit { id, transaction, .. } => {
                 self.respond(LedgerResponse::Received { id });
-                let transaction = self.transfers.complete_commit(id, transaction);
                 let id = SignedTransaction::decode(transaction).expect("a valid commit").id;
                 self.events.push(LeaseEvent::Committed { id, expiry_height, failures: Vec::new() });
             }
@@ -236,7 +240,6 @@ fn start_harness(match_count: usize) -> Harness {
         engine: Engine::new(config),
         now: Time::ZERO,
         height: Height(0),
-        transfers: Default::default(),
         feed_id: 0,
         events: vec![LeaseEvent::OwnerKeys {
             owner: PrincipalId(0),

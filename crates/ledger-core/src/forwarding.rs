@@ -4,59 +4,25 @@
 //! That node's session has authenticated the sender and verified its signatures. Responses are
 //! addressed by lease or by relay ID, because a node reuses its connection IDs after a restart.
 //!
-//! Messages between nodes can be lost. Commits with checkpoints travel in an ordered stream that
-//! repairs this. Submissions are repeated by `Relays`, and the rest periodically by their senders.
+//! Messages between nodes can be lost. Commits with checkpoints travel as uploads, which repair this.
+//! Submissions are repeated by `Relays`, and the rest periodically by their senders.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use leasehold_consensus::Term;
-use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value, encode_value};
-use leasehold_protocol::{
-    DelegationNumber, Demand, Error, LeaseId, NodeIndex, SignedTransaction, Time, TransactionId,
-};
-use serde::{Deserialize, Serialize};
+use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value};
+use leasehold_protocol::{Error, LeaseId, NodeIndex, SignedTransaction, Time};
 
-use crate::leader::{confirm_upload, refuse_request, report_undecided};
-use crate::ordered_stream::{Acknowledgement, Segment, StreamReceiver, StreamSender};
+use crate::leader::{refuse_request, report_undecided};
+use crate::peer_message::{Message, NO_LEASE, encode_message, find_other_leader};
 use crate::relay::{Arrival, RelayedRequests, Relays};
-use crate::uploads::Uploads;
+use crate::upload_routes::{UploadRoutes, receive_transfer};
+use crate::upload_sender::CommitRequest;
 use crate::{Command, ConnectionId, Output, Requester, View};
 
 /// The leader's ID for a sender behind another node has this bit, that node and the lease.
 const FORWARDED_FLAG: ConnectionId = 1 << 63;
 const LEASE_BITS: u32 = 63 - NodeIndex::BITS;
-/// Marks the messages of submissions and of the ordered stream. Lease IDs start at 1.
-const NO_LEASE: LeaseId = LeaseId(0);
-
-#[derive(Serialize, Deserialize)]
-enum Message {
-    Demand(Demand),
-    Commit {
-        request: RequestId,
-        transaction: Bytes,
-        is_renewal: bool,
-    },
-    Response(LedgerResponse),
-    Submit {
-        request: RequestId,
-        term: Term,
-        transaction: Bytes,
-    },
-    Upload {
-        request: RequestId,
-        part: Option<(u32, Bytes)>,
-    },
-    UploadedCommit {
-        request: RequestId,
-        id: TransactionId,
-        is_renewal: bool,
-    },
-    ReportUnreachable(DelegationNumber),
-    /// Its payload is another message, with its lease.
-    Segment(Segment),
-    Acknowledgement(Acknowledgement),
-}
 
 #[allow(clippy::large_enum_variant, reason = "it is handled at once and never stored")]
 pub(crate) enum Received {
@@ -70,88 +36,57 @@ pub(crate) struct Forwarder {
     connections: BTreeMap<LeaseId, ConnectionId>,
     relays: Relays,
     relayed: RelayedRequests,
-    uploads: Uploads,
-    sender: StreamSender,
-    receiver: StreamReceiver,
+    pub uploads: UploadRoutes,
 }
 
 impl Forwarder {
-    /// Returns `None` for a command that is not forwarded. The leader needs no `Detach`, because
-    /// an unused credit cancels the demand.
+    /// Returns false for a command that this node must execute. The leader needs no `Detach`,
+    /// because an unused credit cancels the demand.
     pub fn forward_command(
         &mut self,
         now: Time,
         view: &View,
         command: &Command,
-    ) -> Option<Vec<Output>> {
+        outputs: &mut VecDeque<Output>,
+    ) -> bool {
+        if let Command::Demand { connection, lease, .. }
+        | Command::Commit { requester: Requester { connection, .. }, lease, .. } = *command
+            && find_other_leader(view).is_some()
+        {
+            self.connections.insert(lease, connection);
+        }
+        self.uploads.handle_command(now, view, command, outputs)
+            || self.encode_command(view, command).map(|output| outputs.push_back(output)).is_some()
+    }
+
+    fn encode_command(&mut self, view: &View, command: &Command) -> Option<Output> {
         let leader = find_other_leader(view)?;
-        let (connection, lease, message) = match command {
-            Command::Demand { connection, lease, demand } => {
-                (*connection, *lease, Message::Demand(demand.clone()))
-            }
-            &Command::Upload { requester: Requester { connection, request }, lease, ref part } => {
-                (connection, lease, Message::Upload { request, part: part.clone() })
-            }
-            &Command::Commit {
-                requester,
-                lease,
-                ref transaction,
-                is_renewal,
-                is_uploaded: true,
-            } => {
-                let (request, id) = (requester.request, transaction.id);
-                (requester.connection, lease, Message::UploadedCommit { request, id, is_renewal })
-            }
-            &Command::Commit { requester, lease, ref transaction, is_renewal, .. } => {
+        let (lease, message) = match *command {
+            Command::Demand { lease, ref demand, .. } => (lease, Message::Demand(demand.clone())),
+            Command::Commit { requester, lease, ref transaction, .. } => {
                 let (request, transaction) = (requester.request, transaction.encoding.clone());
-                (requester.connection, lease, Message::Commit { request, transaction, is_renewal })
+                (lease, Message::Renewal { request, transaction })
             }
-            &Command::Submit { requester, principal, ref transaction } => {
+            Command::ReportUnreachable { lease, number } => {
+                (lease, Message::ReportUnreachable(number))
+            }
+            Command::Submit { requester, principal, ref transaction } => {
                 let target = self.relays.get_target()?;
-                if let Err(error) = self.relays.charge_request(view, principal, transaction) {
-                    return Some(vec![refuse_request(requester, error)]);
-                }
-                return Some(vec![match self.relays.add_request(
-                    requester,
-                    transaction,
-                    view.get_height(),
-                ) {
+                let result =
+                    (self.relays.charge_request(view, principal, transaction)).and_then(|()| {
+                        self.relays.add_request(requester, transaction, view.get_height())
+                    });
+                return Some(match result {
                     Ok(request) => encode_submission(target, request, transaction),
                     Err(error) => refuse_request(requester, error),
-                }]);
+                });
             }
-            &Command::ReportUnreachable { lease, number } => {
-                return Some(vec![encode_message(
-                    leader,
-                    lease,
-                    Message::ReportUnreachable(number),
-                )]);
-            }
-            Command::Detach { .. } => return None,
+            Command::Upload { .. }
+            | Command::Confirm { .. }
+            | Command::LimitSegments
+            | Command::Detach { .. } => return None,
         };
-        self.connections.insert(lease, connection);
-        let requester = match message {
-            Message::Upload { request, .. } => Some(Requester { connection, request }),
-            Message::Commit { is_renewal: false, .. } | Message::UploadedCommit { .. } => None,
-            // A renewal or a demand must not wait behind an upload.
-            _ => return Some(vec![encode_message(leader, lease, message)]),
-        };
-        self.sender.push_payload(now, encode_value(&(lease, message)).into(), requester);
-        Some(self.take_segments(leader))
-    }
-
-    fn take_segments(&mut self, leader: NodeIndex) -> Vec<Output> {
-        let segments = std::iter::from_fn(|| self.sender.poll_segment());
-        segments.map(|segment| encode_segment(leader, segment)).collect()
-    }
-
-    pub fn get_deadline(&self) -> Option<Time> {
-        self.sender.get_deadline()
-    }
-
-    pub fn handle_timeout(&mut self, now: Time, view: &View) -> Option<Output> {
-        let probe = self.sender.handle_timeout(now)?;
-        Some(encode_segment(find_other_leader(view)?, probe))
+        Some(encode_message(leader, lease, message))
     }
 
     /// Returns `None` if the message is obsolete, or needs no more than `outputs`.
@@ -163,18 +98,17 @@ impl Forwarder {
         data: &[u8],
         outputs: &mut VecDeque<Output>,
     ) -> Result<Option<Received>, Error> {
-        let (lease, message) = match decode_value(data)? {
-            (_, Message::Segment(segment)) => {
-                let (answer, payload) = self.receiver.receive_segment(from, segment);
-                outputs.push_back(encode_message(from, NO_LEASE, Message::Acknowledgement(answer)));
-                let Some(payload) = payload else { return Ok(None) };
-                decode_value::<(LeaseId, Message)>(&payload)?
-            }
-            decoded => decoded,
-        };
-        let connection = FORWARDED_FLAG | u64::from(from) << LEASE_BITS | lease.0;
-        let accept_commit = |request, transaction: SignedTransaction, is_renewal| {
-            let (requester, is_uploaded) = (Requester { connection, request }, false);
+        let (lease, message): (LeaseId, Message) = decode_value(data)?;
+        let encode_connection =
+            |lease: LeaseId| FORWARDED_FLAG | u64::from(from) << LEASE_BITS | lease.0;
+        let connection = encode_connection(lease);
+        let accept_commit = |lease, CommitRequest { request, is_renewal }, decoded| {
+            let (requester, is_uploaded) =
+                (Requester { connection: encode_connection(lease), request }, false);
+            let transaction: SignedTransaction = match decoded {
+                Ok(transaction) => transaction,
+                Err(error) => return Some(Received::Response(refuse_request(requester, error))),
+            };
             // The follower's state may have been older.
             view.state.find_receipt(&transaction.id).is_none().then_some(Received::Command(
                 Command::Commit { requester, lease, transaction, is_renewal, is_uploaded },
@@ -184,25 +118,34 @@ impl Forwarder {
             Message::Demand(demand) => {
                 Some(Received::Command(Command::Demand { connection, lease, demand }))
             }
-            Message::Commit { request, transaction, is_renewal } => {
-                accept_commit(request, SignedTransaction::decode(transaction)?, is_renewal)
+            Message::Renewal { request, transaction } => {
+                let commit = CommitRequest { request, is_renewal: true };
+                accept_commit(lease, commit, SignedTransaction::decode(transaction))
             }
-            Message::Upload { request, part } => {
-                let requester = Requester { connection, request };
-                part.inspect(|(offset, bytes)| self.uploads.add_part(requester, *offset, bytes));
-                None
+            Message::Transfer { is_copy, transfer } => {
+                // The leader counts any part as a sign of life.
+                let contact =
+                    transfer.content.as_ref().filter(|_| !is_copy).map(|&(lease, ref part, _)| {
+                        let (header, range) = (part.header, part.offset..part.get_end_offset());
+                        let connection = encode_connection(lease);
+                        Received::Command(Command::Upload {
+                            connection,
+                            lease,
+                            header,
+                            range,
+                            needs_copies: false,
+                        })
+                    });
+                receive_transfer(view, (from, is_copy), transfer, outputs)?
+                    .and_then(|(lease, commit, decoded)| accept_commit(lease, commit, decoded))
+                    .or(contact)
             }
-            Message::UploadedCommit { request, id, is_renewal } => {
-                let requester = Requester { connection, request };
-                match self.uploads.take_commit(requester, id) {
-                    Some(transaction) => accept_commit(request, transaction, is_renewal),
-                    None => {
-                        let error = Error::Unavailable(
-                            "a forwarded part of the commit was lost".to_owned(),
-                        );
-                        Some(Received::Response(refuse_request(requester, error)))
-                    }
+            Message::Uploaded { is_copy, sequence, offset } => {
+                if let Some(sender) = self.uploads.find_sender(from, is_copy) {
+                    sender.handle_answer(now, sequence, offset, outputs);
+                    self.uploads.send_transfers(now, view, outputs);
                 }
+                None
             }
             Message::Submit { request, term, transaction } => {
                 let transaction = SignedTransaction::decode(transaction)?;
@@ -217,13 +160,6 @@ impl Forwarder {
             Message::ReportUnreachable(number) => {
                 Some(Received::Command(Command::ReportUnreachable { lease, number }))
             }
-            Message::Acknowledgement(answer) if find_other_leader(view) == Some(from) => {
-                let requesters = self.sender.handle_acknowledgement(now, answer);
-                outputs.extend(requesters.into_iter().map(confirm_upload));
-                outputs.extend(self.take_segments(from));
-                None
-            }
-            Message::Acknowledgement(_) | Message::Segment(_) => None,
             Message::Response(response) if lease == NO_LEASE => {
                 self.return_response(response).map(Received::Response)
             }
@@ -249,15 +185,14 @@ impl Forwarder {
 
     /// Follows each change of the leader.
     pub fn handle_leader_change(&mut self, view: &View, outputs: &mut VecDeque<Output>) {
+        self.uploads.update_view(view, outputs);
         self.set_target(view, None, outputs);
     }
 
     /// Follows each commit.
     pub fn handle_commit(&mut self, view: &View, outputs: &mut VecDeque<Output>) {
         self.connections.retain(|lease, _| !view.state.has_lease_ended(*lease));
-        self.uploads.retain_senders(|connection| {
-            view.leader == Some(view.node) && !view.state.has_lease_ended(decode_lease(connection))
-        });
+        self.uploads.update_view(view, outputs);
         self.relays.reset_recent_writes();
         self.relayed.remove_expired(view.get_height());
         let target = find_other_leader(view).map(|leader| (leader, view.position.term));
@@ -322,20 +257,8 @@ impl Forwarder {
     }
 }
 
-fn find_other_leader(view: &View) -> Option<NodeIndex> {
-    view.leader.filter(|leader| *leader != view.node)
-}
-
 fn decode_lease(connection: ConnectionId) -> LeaseId {
     LeaseId(connection & ((1 << LEASE_BITS) - 1))
-}
-
-/// Whether the data of an `Event::Forwarded` is a client's submission, which a driver may delay or
-/// drop. Only the message's first bytes are read.
-pub fn is_relayed_submission(data: &[u8]) -> bool {
-    let empty = Message::Submit { request: 0, term: 0, transaction: Bytes::new() };
-    // Those of the lease and of the variant.
-    data.starts_with(&encode_value(&(NO_LEASE, empty))[..2])
 }
 
 fn get_request_id(response: &mut LedgerResponse) -> Option<&mut RequestId> {
@@ -354,32 +277,4 @@ fn encode_submission(
 ) -> Output {
     let transaction = transaction.encoding.clone();
     encode_message(leader, NO_LEASE, Message::Submit { request, term, transaction })
-}
-
-fn encode_segment(leader: NodeIndex, segment: Segment) -> Output {
-    encode_message(leader, NO_LEASE, Message::Segment(segment))
-}
-
-fn encode_message(to: NodeIndex, lease: LeaseId, message: Message) -> Output {
-    let is_ordered = matches!(message, Message::Segment(_));
-    Output::Forward { to, data: encode_value(&(lease, message)).into(), is_ordered }
-}
-
-#[test]
-fn recognizes_only_submissions_as_relayed() {
-    let classify =
-        |lease, message: Message| is_relayed_submission(&encode_value(&(lease, message)));
-    let (request, transaction) = (u64::MAX, Bytes::from_static(b"transaction"));
-    let submit = Message::Submit { request, term: 300, transaction: transaction.clone() };
-    assert!(classify(NO_LEASE, submit));
-    let response = LedgerResponse::Undecided { id: request, leader: None };
-    assert!(!classify(NO_LEASE, Message::Response(response)));
-    assert!(!classify(LeaseId(3), Message::Commit { request, transaction, is_renewal: true }));
-}
-
-#[test]
-fn forwarding_format_is_pinned() {
-    leasehold_formats::Format::new("peer-forwarding", leasehold_protocol::wire::PEER_VERSION)
-        .add_type::<(LeaseId, Message)>("forwarded")
-        .assert_pinned_since(leasehold_protocol::VersionRange::SUPPORTED.min.into());
 }

@@ -141,7 +141,7 @@ impl Leader {
                     self.release_outcomes(vec![(id, Err(error))], outputs);
                 }
             }
-            Command::Upload { requester, .. } => outputs.push_back(confirm_upload(requester)),
+            Command::Upload { .. } | Command::Confirm { .. } | Command::LimitSegments => {}
             Command::Demand { connection, lease, demand } => {
                 self.builder.record_demand(now, lease, connection, demand);
                 if let Some(numbers) = self.unreachable_reports.remove(&lease) {
@@ -337,10 +337,6 @@ impl Leader {
 
 pub(crate) fn refuse_request(requester: Requester, error: Error) -> Output {
     Output::Respond { connection: requester.connection, response: requester.refuse(error) }
-}
-
-pub(crate) fn confirm_upload(Requester { connection, request: id }: Requester) -> Output {
-    Output::Respond { connection, response: LedgerResponse::Received { id } }
 }
 
 pub(crate) fn report_undecided(requester: Requester, leader: Option<NodeIndex>) -> Output {

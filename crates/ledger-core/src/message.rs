@@ -1,11 +1,12 @@
 //! The sequencer's inputs from sessions, and its outputs.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_consensus::{LogPosition, Term};
+use leasehold_consensus::{ForwardMode, LogPosition, Term};
 use leasehold_ledger_state::State;
-use leasehold_protocol::wire::{LedgerResponse, RequestId};
+use leasehold_protocol::wire::{LedgerResponse, RequestId, UploadHeader};
 use leasehold_protocol::{
     DelegationNumber, Demand, Error, LeaseId, NodeIndex, PrincipalId, SignedTransaction,
 };
@@ -45,13 +46,22 @@ pub enum Command {
         /// `Upload`s have carried all of its bytes.
         is_uploaded: bool,
     },
-    /// A part of a commit that arrived at a follower, with its offset, or none. `Received` follows
-    /// once the leader has it, so that the executor's flow control covers the whole path.
+    /// The view's store has this part of a commit, and all before it.
     Upload {
-        requester: Requester,
+        connection: ConnectionId,
         lease: LeaseId,
-        part: Option<(u32, Bytes)>,
+        header: UploadHeader,
+        range: Range<u32>,
+        needs_copies: bool,
     },
+    /// Gets `response` once the leader has the connection's earlier uploads and commits, so that the
+    /// executor's flow control covers the whole path.
+    Confirm {
+        connection: ConnectionId,
+        response: LedgerResponse,
+    },
+    /// An executor suspects that the path to the leader drops large packets.
+    LimitSegments,
     Demand {
         connection: ConnectionId,
         lease: LeaseId,
@@ -82,7 +92,7 @@ pub enum Output {
     Forward {
         to: NodeIndex,
         data: Bytes,
-        is_ordered: bool,
+        mode: ForwardMode,
     },
     /// Pass the data to `Consensus::send_preview`.
     Preview(Bytes),

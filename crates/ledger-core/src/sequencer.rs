@@ -13,7 +13,7 @@ use leasehold_protocol::{
 };
 
 use crate::forwarding::{Forwarder, Received};
-use crate::leader::{Leader, Step, confirm_upload, refuse_request};
+use crate::leader::{Leader, Step, refuse_request};
 use crate::preview::extend_prefix;
 use crate::unpublished::{Divergence, Unpublished};
 use crate::{BlockRecord, Command, CpuClock, Output, PeerVersions, PerClass, View};
@@ -132,7 +132,7 @@ impl Sequencer {
 
     pub fn get_deadline(&self) -> Option<Time> {
         let deadline = self.leader.as_ref().and_then(Leader::get_deadline);
-        deadline.into_iter().chain(self.forwarder.get_deadline()).min()
+        deadline.into_iter().chain(self.forwarder.uploads.get_deadline()).min()
     }
 
     pub fn get_queued_writes(&self) -> PerClass<u32> {
@@ -226,9 +226,8 @@ impl Sequencer {
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) {
-        match self.forwarder.forward_command(now, &self.view, &command) {
-            Some(outputs) => self.outputs.extend(outputs),
-            None => self.execute_command(now, command),
+        if !self.forwarder.forward_command(now, &self.view, &command, &mut self.outputs) {
+            self.execute_command(now, command);
         }
     }
 
@@ -246,19 +245,13 @@ impl Sequencer {
                 let error = Error::NotLeader { leader: self.view.leader };
                 self.outputs.push_back(refuse_request(requester, error));
             }
-            (None, Command::Upload { requester, .. }) => {
-                self.outputs.push_back(confirm_upload(requester))
-            }
-            (
-                None,
-                Command::Demand { .. } | Command::ReportUnreachable { .. } | Command::Detach { .. },
-            ) => {}
+            (None, _) => {}
         }
     }
 
     /// `unix_ms` is the wall clock at `now`. It is only recorded in the block.
     pub fn handle_timeout(&mut self, now: Time, unix_ms: u64) -> Option<Step> {
-        self.outputs.extend(self.forwarder.handle_timeout(now, &self.view));
+        self.forwarder.uploads.send_transfers(now, &self.view, &mut self.outputs);
         let leader = self.leader.as_mut()?;
         let opens_block = leader.is_idle() && leader.get_deadline().is_some_and(|time| time <= now);
         let corruption = self.corruption.take_if(|_| opens_block);

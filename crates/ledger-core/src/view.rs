@@ -13,6 +13,7 @@ use leasehold_protocol::{
 };
 
 use crate::listed_states::ListedStates;
+use crate::upload_store::UploadStore;
 use crate::{Class, Liveness, PeerVersions};
 
 /// A block and its effects.
@@ -94,7 +95,7 @@ impl BlockRecord {
     }
 }
 
-/// Immutable once published, except for `listed_states` and `liveness`, so any thread reads it without a lock.
+/// Immutable once published, except for `listed_states`, `liveness` and `uploads`, so any thread reads it without a lock.
 #[derive(Clone)]
 pub struct View {
     pub name: Arc<str>,
@@ -117,6 +118,7 @@ pub struct View {
     parents: VecDeque<Arc<(LogPosition, State)>>,
     pub(crate) listed_states: ListedStates,
     pub liveness: Liveness,
+    pub(crate) uploads: UploadStore,
 }
 
 impl View {
@@ -137,6 +139,7 @@ impl View {
             parents: VecDeque::new(),
             listed_states: ListedStates::default(),
             liveness: Liveness::new(node),
+            uploads: UploadStore::default(),
         }
     }
 

@@ -237,6 +237,7 @@ impl<T: Transport> Connection<T> {
             }
             LedgerRequest::SetSegmentLimit { is_enabled } if self.session.is_executor() => {
                 self.transport.set_segment_limit(is_enabled);
+                self.session.handle_request(request, byte_count);
             }
             request => self.session.handle_request(request, byte_count),
         }

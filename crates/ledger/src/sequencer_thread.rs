@@ -258,8 +258,8 @@ impl SequencerThread {
                 Output::Respond { connection, response } => {
                     self.node.send_response(connection, response)
                 }
-                Output::Forward { to, data, is_ordered } => {
-                    self.node.0.replication.forward(to, data, is_ordered)
+                Output::Forward { to, data, mode } => {
+                    self.node.0.replication.forward(to, data, mode)
                 }
                 Output::Preview(data) => self.node.0.replication.send_preview(data),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),

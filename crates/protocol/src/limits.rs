@@ -90,8 +90,6 @@ pub const MAX_VALIDITY_BLOCKS: u64 = 150;
 pub const MAX_COMMIT_VALIDITY_BLOCKS: u64 = 750;
 /// An executor that renews its lease revokes a delegation whose upload has made no progress for this long.
 pub const MAX_UPLOAD_STALL_BLOCKS: u64 = 150;
-/// The commits of which a voter holds the first parts, per connection.
-pub const MAX_PARTIAL_COMMITS: usize = 8;
 /// A receipt is queryable until this many blocks after its `valid_until_height`: 5 minutes.
 pub const RECEIPT_RETENTION_BLOCKS: u64 = 750;
 /// `end_height` is at most this far above the block that sets it: 7 days.

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    Action, AgreedDigest, Body, Consensus, Entry, Event, LogIndex, LogWrite, Message,
+    Action, AgreedDigest, Body, Consensus, Entry, Event, ForwardMode, LogIndex, LogWrite, Message,
     READ_BATCH_INTERVAL, ReadId, Status, Term, WriteId,
 };
 use leasehold_os::read_clock;
@@ -36,7 +36,7 @@ pub(crate) enum Input {
     Forward {
         to: NodeIndex,
         data: Bytes,
-        is_ordered: bool,
+        mode: ForwardMode,
     },
     Preview(Bytes),
     Gossip(Bytes),
@@ -174,7 +174,7 @@ impl RaftThread {
             }
             Input::Receiving(from) => consensus.handle_receiving(now, from),
             Input::Propose(term, data) => consensus.propose(now, term, data),
-            Input::Forward { to, data, is_ordered } => consensus.forward(to, data, is_ordered),
+            Input::Forward { to, data, mode } => consensus.forward(to, data, mode),
             Input::Preview(data) => consensus.send_preview(&data),
             Input::Gossip(data) => consensus.send_gossip(&data),
             Input::Reads => self.has_new_reads = true,

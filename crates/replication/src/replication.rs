@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    AgreedDigest, Config, Consensus, Event, LogIndex, LogPosition, Status, Term,
+    AgreedDigest, Config, Consensus, Event, ForwardMode, LogIndex, LogPosition, Status, Term,
 };
 use leasehold_net::{Connector, Listener, NodeIdentity, PEER_LIMITS, TlsFiles};
 use leasehold_os::read_clock;
@@ -201,8 +201,8 @@ impl Replication {
     }
 
     /// See `Consensus::forward`.
-    pub fn forward(&self, to: NodeIndex, data: Bytes, is_ordered: bool) {
-        self.inputs.send(Input::Forward { to, data, is_ordered });
+    pub fn forward(&self, to: NodeIndex, data: Bytes, mode: ForwardMode) {
+        self.inputs.send(Input::Forward { to, data, mode });
     }
 
     /// See `Consensus::send_gossip`.

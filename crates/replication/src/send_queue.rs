@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -79,22 +80,26 @@ impl Queue {
 }
 
 impl QueueReceiver {
-    /// An empty frame is a keepalive.
+    /// An empty frame is a keepalive. `limits_segments` is the flag of `Stream::set_segment_limit`.
     pub(crate) async fn send_messages(
         mut self,
         writer: &mut (impl AsyncWrite + Unpin),
+        limits_segments: &AtomicBool,
     ) -> io::Result<Infallible> {
         let (mut frame, mut append_keys) = (Vec::new(), Vec::new());
         loop {
             frame.clear();
+            let mut needs_small_packets = false;
             let mut next = timeout(KEEPALIVE_INTERVAL, self.receiver.recv()).await.ok().flatten();
             while let Some(message) = next {
                 append_value(&mut frame, &message);
+                needs_small_packets |= message.needs_small_packets();
                 append_keys.extend(find_append_key(&message));
                 next = (frame.len() < FRAME_BATCH_BYTES)
                     .then(|| self.receiver.try_recv().ok())
                     .flatten();
             }
+            limits_segments.store(needs_small_packets, Ordering::Relaxed);
             write_frame(writer, &frame).await?;
             for key in append_keys.drain(..) {
                 lock(&self.unsent_appends).remove(&key);
@@ -135,7 +140,9 @@ mod tests {
     #[tokio::test]
     async fn repeats_an_append_only_after_it_has_been_written() {
         let ((queue, receiver), (mut output, input)) = (create_queue(), tokio::io::duplex(1024));
-        tokio::spawn(async move { receiver.send_messages(&mut output).await });
+        tokio::spawn(
+            async move { receiver.send_messages(&mut output, &AtomicBool::default()).await },
+        );
         let mut reader = FrameReader::new(input, 2 * FRAME_BATCH_BYTES);
         for (indexes, expected_indexes) in [([1, 1, 2], [1, 2]), ([1, 1, 3], [1, 3])] {
             indexes.into_iter().for_each(|index| queue.push_message(create_append(index)));

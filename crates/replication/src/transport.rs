@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -56,12 +56,15 @@ impl Lane {
 pub(crate) struct Connection {
     pub(crate) reader: FrameReader<ReadHalf<Stream>>,
     pub(crate) writer: WriteHalf<Stream>,
+    limits_segments: Arc<AtomicBool>,
 }
 
 impl Connection {
-    fn new(stream: Stream) -> Self {
+    fn new(mut stream: Stream) -> Self {
+        let limits_segments = Arc::<AtomicBool>::default();
+        stream.set_segment_limit(limits_segments.clone());
         let (reader, writer) = tokio::io::split(stream);
-        Self { reader: FrameReader::new(reader, MAX_HELLO_BYTES), writer }
+        Self { reader: FrameReader::new(reader, MAX_HELLO_BYTES), writer, limits_segments }
     }
 
     async fn read_hello(&mut self) -> io::Result<Bytes> {
@@ -236,7 +239,7 @@ impl Transport {
     /// Returns why the connection ended. Unless `is_outgoing`, it sends only keepalives.
     async fn exchange_messages(
         &self,
-        Connection { mut reader, mut writer }: Connection,
+        Connection { mut reader, mut writer, limits_segments }: Connection,
         peer: NodeIndex,
         lane: Lane,
         is_outgoing: bool,
@@ -247,7 +250,7 @@ impl Transport {
         }
         let Err(error) = tokio::select! {
             result = self.receive_messages(&mut reader, peer, lane, &sender) => result,
-            result = receiver.send_messages(&mut writer) => result,
+            result = receiver.send_messages(&mut writer, &limits_segments) => result,
         };
         lock(&self.routes).remove_connection(&(peer, lane), &sender);
         error

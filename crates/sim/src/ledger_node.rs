@@ -9,7 +9,7 @@ use leasehold_consensus::{
 };
 use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Agreement, Error, Height, NodeIndex, Time};
 use rand::Rng;
 
@@ -228,13 +228,10 @@ impl LedgerNode {
                 self.sessions.insert(connection, Session::new(connection, nonce));
                 context.send_payload(connection, Side::Server, Payload::Accept(nonce));
             }
-            (Payload::Request(mut request), Some(session)) => {
-                if let Some(id) = context.corrupt_request(connection, &mut request) {
-                    let cancel = LedgerRequest::Cancel { id };
-                    session.handle_request(now, self.sequencer.get_view(), cancel, 0);
-                }
+            (Payload::Request(request), Some(session)) => {
                 session.handle_request(now, self.sequencer.get_view(), request, 100);
-                while let Some(command) = session.poll_command() {
+                while let Some(mut command) = session.poll_command() {
+                    context.corrupt_command(&mut command);
                     self.sequencer.handle_command(now, command);
                 }
                 while let Some(validation) = session.poll_validation() {
@@ -415,9 +412,9 @@ impl LedgerNode {
                     self.runnable_sessions.push(connection);
                 }
             }
-            Output::Forward { to, data, is_ordered } => {
+            Output::Forward { to, data, mode } => {
                 context.increment_counter("ledger.forwarded");
-                self.consensus.forward(to, data, is_ordered);
+                self.consensus.forward(to, data, mode);
             }
             Output::Preview(data) => {
                 context.increment_counter("ledger.preview");

@@ -48,12 +48,21 @@ impl PacketFilter {
         self.paths.iter().any(|[senders, _]| senders.contains(&sender))
     }
 
+    /// Whether a dropped packet blocks a connection of `executor`, or one that may forward for it.
+    pub fn is_delaying(&self, executor: ProcessIndex) -> bool {
+        self.blocked_flows.keys().any(|flow| match *flow {
+            Flow::Stream { sender, .. } => sender == executor,
+            Flow::Peer { .. } => true,
+        })
+    }
+
     fn drops_message(&self, [sender, receiver]: [ProcessIndex; 2], message: &FlowMessage) -> bool {
         let is_affected = |[senders, receivers]: &Path| {
             senders.contains(&sender) && receivers.contains(&receiver)
         };
         self.paths.iter().any(is_affected)
             && !self.has_segment_limit[sender]
+            && !matches!(message, FlowMessage::Peer(message) if message.needs_small_packets())
             && message.encode_frame().len() > MAX_FRAME_BYTES
     }
 }

@@ -131,6 +131,7 @@ impl Run {
             if !processes[executor].is_running()
                 || !can_reach_ledger
                 || network.delay_fault_counts[executor] > 0
+                || network.packet_filter.is_delaying(executor)
             {
                 revokes.record_outage(executor, height);
             }

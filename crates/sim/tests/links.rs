@@ -1,10 +1,26 @@
 //! A faulty path to the leader costs only time: nothing reverts, and large checkpoints commit.
 
+use std::time::Duration;
+
 use leasehold_sim::{LinkFault, LinkScenario, run_link_scenario};
 
 fn check_scenario(scenario: LinkScenario, min_checkpoint_count: u64) {
     let counts: Vec<_> = (0..8).map(|seed| run_link_scenario(seed, scenario)).collect();
     assert!(counts.iter().all(|&count| count >= min_checkpoint_count), "{scenario:?}: {counts:?}");
+}
+
+/// Bug 171. One checkpoint needs 7.5 s of the link.
+#[test]
+fn completes_an_upload_that_outlasts_the_time_between_two_elections() {
+    let fault = LinkFault::RepeatedElections { bytes_per_s: 8_000, period: Duration::from_secs(6) };
+    check_scenario(LinkScenario { fault, follower_count: None, record_bytes: 60_000 }, 2);
+}
+
+/// Bug 277. Beside the messages of consensus, the link can carry about 16 checkpoints.
+#[test]
+fn commits_through_a_follower_whose_link_to_the_leader_slows() {
+    let fault = LinkFault::SlowLeaderLink { bytes_per_s: 40_000, max_queue_bytes: None };
+    check_scenario(LinkScenario { fault, follower_count: Some(1), record_bytes: 60_000 }, 7);
 }
 
 /// Bug 286.
@@ -19,6 +35,8 @@ fn commits_over_a_congested_link_with_a_short_queue() {
 /// Bug 289.
 #[test]
 fn commits_while_the_leaders_link_drops_large_packets() {
-    let fault = LinkFault::LargePacketLoss;
-    check_scenario(LinkScenario { fault, follower_count: None, record_bytes: 30_000 }, 3);
+    for follower_count in [Some(4), Some(1), None] {
+        let fault = LinkFault::LargePacketLoss;
+        check_scenario(LinkScenario { fault, follower_count, record_bytes: 30_000 }, 10);
+    }
 }

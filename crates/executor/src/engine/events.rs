@@ -1,6 +1,6 @@
 //! Routes the ledger's input to the engine's parts: responses, and the events of the lease's feed.
 
-use leasehold_protocol::wire::{CloseReason, LedgerResponse};
+use leasehold_protocol::wire::{CloseReason, LedgerResponse, RequestId};
 use leasehold_protocol::{
     Answer, Continuation, DelegationNumber, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
     TransactionId,
@@ -99,10 +99,9 @@ impl Engine {
             LedgerResponse::ReportedUnreachable(numbers) => {
                 numbers.into_iter().for_each(|number| self.unreachable.add_report(number));
             }
-            LedgerResponse::Received { id } => {
-                if self.voters.handle_received(node, id, now) {
-                    self.checkpointer.commits.handle_arrival(id);
-                }
+            LedgerResponse::Received { id } => self.handle_upload_answer(node, id, None, now),
+            LedgerResponse::Uploaded { id, offset, has_gap } => {
+                self.handle_upload_answer(node, id, Some((offset, has_gap)), now);
             }
             LedgerResponse::GrantParts { id, parts } => {
                 self.voters.transfers.loader.handle_parts(id, parts, now);
@@ -175,6 +174,17 @@ impl Engine {
         if is_feed_behind {
             self.schedule_renewal(now);
         }
+    }
+
+    fn handle_upload_answer(
+        &mut self,
+        node: NodeIndex,
+        id: RequestId,
+        upload: Option<(u32, bool)>,
+        now: Time,
+    ) {
+        let arrival = self.voters.handle_upload_answer(node, id, upload, now);
+        self.checkpointer.commits.handle_arrival(&mut self.voters, id, arrival, now);
     }
 
     /// Returns `None` without a lease.
@@ -442,7 +452,10 @@ impl Engine {
         expiry_height: Height,
         failures: &[(DelegationNumber, Error)],
     ) -> usize {
-        let Some(commit) = self.checkpointer.commits.take_included(id, height) else { return 0 };
+        let Some(commit) = self.checkpointer.commits.take_included(&mut self.voters, id, height)
+        else {
+            return 0;
+        };
         self.lease.confirm_renewal(&commit.renewal, height, expiry_height);
         self.voters.transfers.loader.confirm_intake_limit(commit.intake_limit);
         let (checkpoint_count, is_late) = (commit.checkpoints.len(), height > commit.target_height);

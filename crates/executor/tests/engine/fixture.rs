@@ -5,10 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use leasehold_executor::engine::{Engine, EngineConfig, LedgerAction};
-use leasehold_ledger_core::Transfers;
+use leasehold_ledger_core::{Transfers, UploadStore};
 use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId, encode_value};
+use leasehold_protocol::wire::{
+    LedgerRequest, LedgerResponse, RequestId, UploadPart, encode_value,
+};
 use leasehold_protocol::*;
 use leasehold_runtime::CompileError;
 
@@ -92,6 +94,7 @@ pub struct Fixture {
     queue: Vec<(Option<RequestId>, SignedTransaction)>,
     feed: Option<(NodeIndex, RequestId, LeaseId, Height)>,
     transfers: Transfers,
+    uploads: [UploadStore; VOTER_COUNT],
     term: u64,
     nonce: u64,
 }
@@ -168,6 +171,7 @@ impl Fixture {
             queue: Vec::new(),
             feed: None,
             transfers: Transfers::default(),
+            uploads: Default::default(),
             term: 1,
             nonce: 0,
         }
@@ -400,9 +404,8 @@ impl Fixture {
                 self.link.segment_limits.insert(node, is_enabled);
                 return;
             }
-            LedgerRequest::CommitPart { id, bytes } => {
-                self.transfers.add_commit_part(id, &bytes);
-                LedgerResponse::Received { id }
+            LedgerRequest::Upload { id, part, needs_copies, .. } => {
+                return self.receive_part(node, id, &part, needs_copies);
             }
             LedgerRequest::ReadGrants { id, ranges, .. } => {
                 let Some((_, _, lease, _)) = self.feed else { return };
@@ -442,30 +445,14 @@ impl Fixture {
             }
             LedgerRequest::Commit { id, transaction, .. } => {
                 self.respond(node, LedgerResponse::Received { id });
-                let transaction = self.transfers.complete_commit(id, transaction);
-                let mut commit = SignedTransaction::decode(transaction).unwrap();
-                commit.verify_signature().unwrap();
-                if let (Some(alter_commit), Body::Commit(body)) =
-                    (self.alter_commit, &mut commit.transaction.body)
-                {
-                    alter_commit(body);
-                }
-                if let (Some(error), Body::Commit(body)) =
-                    (self.commit_refusal.clone(), &commit.transaction.body)
-                    && !body.checkpoints.is_empty()
-                {
-                    return self.respond(node, LedgerResponse::Refused { id, error });
-                }
-                self.sent_commits.push((height, commit.clone()));
-                self.commit_send_times.push(self.now);
-                return match self.holds_commits {
-                    true => self.held_commits.push(commit),
-                    false => self.queue.push((None, commit)),
-                };
+                return self.receive_commit(
+                    node,
+                    id,
+                    SignedTransaction::decode(transaction).unwrap(),
+                );
             }
             LedgerRequest::Demand(demand) => return self.demand = demand,
             LedgerRequest::Cancel { id } => {
-                self.transfers.cancel_commit(id);
                 return self.feed = self.feed.filter(|feed| feed.1 != id);
             }
             LedgerRequest::Watch { .. }
@@ -475,6 +462,50 @@ impl Fixture {
             }
         };
         self.respond(node, response);
+    }
+
+    fn receive_part(
+        &mut self,
+        node: NodeIndex,
+        id: RequestId,
+        part: &UploadPart,
+        needs_copies: bool,
+    ) {
+        let Some(lease) = self.get_lease() else { return };
+        let store = self.uploads[usize::from(node)].clone();
+        let offset = store.add_part(lease, part).unwrap();
+        if let Some(bytes) =
+            store.read_bytes(lease, &part.header, 0..offset).filter(|_| needs_copies)
+        {
+            let copy = UploadPart { header: part.header, offset: 0, bytes };
+            self.uploads.iter().for_each(|store| drop(store.add_part(lease, &copy)));
+        }
+        let has_gap = offset < part.get_end_offset();
+        self.respond(node, LedgerResponse::Uploaded { id, offset, has_gap });
+        if part.is_last() && !has_gap {
+            self.receive_commit(node, id, store.decode_upload(lease, &part.header).unwrap());
+        }
+    }
+
+    fn receive_commit(&mut self, node: NodeIndex, id: RequestId, mut commit: SignedTransaction) {
+        commit.verify_signature().unwrap();
+        if let (Some(alter_commit), Body::Commit(body)) =
+            (self.alter_commit, &mut commit.transaction.body)
+        {
+            alter_commit(body);
+        }
+        if let (Some(error), Body::Commit(body)) =
+            (self.commit_refusal.clone(), &commit.transaction.body)
+            && !body.checkpoints.is_empty()
+        {
+            return self.respond(node, LedgerResponse::Refused { id, error });
+        }
+        self.sent_commits.push((self.get_height(node), commit.clone()));
+        self.commit_send_times.push(self.now);
+        match self.holds_commits {
+            true => self.held_commits.push(commit),
+            false => self.queue.push((None, commit)),
+        }
     }
 
     pub fn delegate(&mut self, name: &str, record_count: usize) -> Assignment {

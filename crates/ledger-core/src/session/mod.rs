@@ -4,6 +4,7 @@
 //! client that does not read therefore holds no buffered blocks or answers, only its requests.
 
 mod answers;
+mod commits;
 mod identity;
 mod reads;
 mod streams;
@@ -44,8 +45,8 @@ pub struct Session {
     next_token: Option<Bytes>,
     /// The submissions that the sequencer has yet to answer.
     submissions: BTreeSet<RequestId>,
-    /// The forwarded uploads that the leader has yet to confirm. Lost ones keep counting.
-    pending_upload_count: u64,
+    /// The `Command::Confirm`s without a response. Dropped ones keep counting.
+    pending_confirmation_count: u64,
     responses: VecDeque<LedgerResponse>,
     commands: VecDeque<Command>,
     validations: VecDeque<Validation>,
@@ -62,7 +63,7 @@ impl Session {
             tokens: Tokens::default(),
             next_token: None,
             submissions: BTreeSet::new(),
-            pending_upload_count: 0,
+            pending_confirmation_count: 0,
             responses: VecDeque::new(),
             commands: VecDeque::new(),
             validations: VecDeque::new(),
@@ -120,8 +121,11 @@ impl Session {
                 }));
                 return;
             }
-            // It concerns only the connection's driver.
-            LedgerRequest::SetSegmentLimit { .. } => return,
+            // The driver limits the connection's own packets.
+            LedgerRequest::SetSegmentLimit { is_enabled } => {
+                let is_limited = is_enabled && self.is_executor();
+                return self.commands.extend(is_limited.then_some(Command::LimitSegments));
+            }
             LedgerRequest::Operate { id, .. } => {
                 (id, Err(Error::Invalid("only a connection's driver serves operations".to_owned())))
             }
@@ -137,13 +141,8 @@ impl Session {
             LedgerRequest::Commit { id, transaction, is_renewal } => {
                 (id, self.receive_commit(view, id, transaction, is_renewal))
             }
-            LedgerRequest::CommitPart { id, bytes } => {
-                let offset = self.streams.get_transfers().map(|(_, transfers)| {
-                    let offset = transfers.count_commit_bytes(id);
-                    transfers.add_commit_part(id, &bytes);
-                    offset as u32
-                });
-                return self.confirm_transfer(view, id, offset.map(|offset| (offset, bytes)));
+            LedgerRequest::Upload { id, part, is_renewal, needs_copies } => {
+                (id, self.receive_part(view, id, &part, is_renewal, needs_copies))
             }
             LedgerRequest::ReadGrants { id, min_height, ranges } => {
                 let parts = (self.streams.get_transfers())
@@ -199,8 +198,8 @@ impl Session {
         {
             self.submissions.remove(id);
         }
-        if let LedgerResponse::Received { .. } = response {
-            self.pending_upload_count = self.pending_upload_count.saturating_sub(1);
+        if let LedgerResponse::Received { .. } | LedgerResponse::Uploaded { .. } = response {
+            self.pending_confirmation_count = self.pending_confirmation_count.saturating_sub(1);
         }
         self.responses.push_back(response);
     }
@@ -303,77 +302,6 @@ impl Session {
             }
             None => self.commands.push_back(command),
         }
-    }
-
-    /// A follower passes `part` on, and leaves the confirmation to the leader. To confirm it here
-    /// would let the executor fill this node's queue to the leader without limit.
-    fn confirm_transfer(&mut self, view: &View, id: RequestId, part: Option<(u32, Bytes)>) {
-        let is_follower = view.leader.is_some_and(|leader| leader != view.node);
-        match self.streams.get_lease().filter(|_| is_follower) {
-            Some(lease) => {
-                let requester = Requester { connection: self.connection, request: id };
-                self.pending_upload_count += 1;
-                self.commands.push_back(Command::Upload { requester, lease, part });
-            }
-            None => self.responses.push_back(LedgerResponse::Received { id }),
-        }
-    }
-
-    fn receive_commit(
-        &mut self,
-        view: &View,
-        id: RequestId,
-        last_part: Bytes,
-        is_renewal: bool,
-    ) -> Result<(), Error> {
-        let encoding = match self.streams.get_transfers() {
-            Some((_, transfers)) => transfers.complete_commit(id, last_part.clone()),
-            None => last_part.clone(),
-        };
-        let offset = (encoding.len() - last_part.len()) as u32;
-        let is_uploaded = offset > 0;
-        if is_uploaded {
-            self.confirm_transfer(view, id, Some((offset, last_part)));
-        }
-        let result = self.submit_commit(view, id, encoding, (is_renewal, is_uploaded));
-        // Confirmations must keep the order of their requests.
-        if is_renewal && !is_uploaded && self.pending_upload_count == 0 {
-            self.responses.push_back(LedgerResponse::Received { id });
-        } else if !is_uploaded {
-            self.confirm_transfer(view, id, None);
-        }
-        result
-    }
-
-    fn submit_commit(
-        &mut self,
-        view: &View,
-        id: RequestId,
-        encoding: Bytes,
-        (is_renewal, is_uploaded): (bool, bool),
-    ) -> Result<(), Error> {
-        if view.leader.is_none() || !view.is_recovered {
-            return Err(Error::NotLeader { leader: view.leader });
-        }
-        let transaction = SignedTransaction::decode(encoding)?;
-        if view.state.find_receipt(&transaction.id).is_some() {
-            return Ok(());
-        }
-        let Some(lease) = transaction.transaction.body.get_signing_lease() else {
-            return Err(Error::Invalid("the transaction is not one of a lease".to_owned()));
-        };
-        let principal = view.state.check_transaction(&transaction)?;
-        self.streams.authenticate_feed(view)?;
-        if !is_renewal && self.streams.get_lease() != Some(lease) {
-            let message = format!("this connection does not follow lease {lease}");
-            return Err(Error::Unauthorized(message));
-        }
-        transaction.verify_signature()?;
-        let requester = Requester { connection: self.connection, request: id };
-        let payload = find_payload(&transaction);
-        let command = Command::Commit { requester, lease, transaction, is_renewal, is_uploaded };
-        self.push_command(requester, principal, payload, command);
-        Ok(())
     }
 }
 

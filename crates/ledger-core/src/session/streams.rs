@@ -97,7 +97,6 @@ impl Streams {
 
     pub fn cancel(&mut self, id: RequestId, commands: &mut VecDeque<Command>) {
         self.watches.retain(|(_, watch_id), _| *watch_id != id);
-        self.feed.iter_mut().for_each(|feed| feed.transfers.cancel_commit(id));
         if self.feed.as_ref().is_some_and(|feed| feed.id == id) {
             self.detach_lease(commands);
         }

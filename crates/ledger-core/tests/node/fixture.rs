@@ -283,7 +283,7 @@ impl Node {
             LedgerResponse::WatchBlock { .. } => "watch_block",
             LedgerResponse::Status { .. } => "status",
             LedgerResponse::FeedBlock { .. } => "feed_block",
-            LedgerResponse::Received { .. } => "received",
+            LedgerResponse::Received { .. } | LedgerResponse::Uploaded { .. } => "received",
             LedgerResponse::GrantParts { .. } => "grant_parts",
             LedgerResponse::WriteCredit(_) => "credit",
             LedgerResponse::ReportedUnreachable(_) => "reported_unreachable",

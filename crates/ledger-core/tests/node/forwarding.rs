@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_consensus::Event;
+use leasehold_consensus::{Event, ForwardMode};
+use leasehold_ledger_core::Output;
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{LeaseId, NodeIndex};
+use leasehold_protocol::wire::{
+    LedgerRequest, LedgerResponse, RequestId, UploadHeader, UploadPart,
+};
+use leasehold_protocol::{LeaseId, NodeIndex, SignedTransaction};
 
 use crate::fixture::*;
 
@@ -25,6 +28,10 @@ struct Route {
     messages: Vec<Bytes>,
 }
 
+fn create_upload(part: UploadPart, needs_copies: bool) -> LedgerRequest {
+    LedgerRequest::Upload { id: 7, part, is_renewal: false, needs_copies }
+}
+
 impl Route {
     fn new() -> Self {
         let (mut follower, mut leader) = (Node::start_leading(), Node::start_leading());
@@ -35,27 +42,34 @@ impl Route {
         Self { follower, leader, leader_index: 3, lease, messages: Vec::new() }
     }
 
-    /// Sends the first two parts of commit 7, and returns its last part.
-    fn send_first_parts(&mut self) -> Bytes {
-        let mut transaction = self.follower.sign_commit(self.lease);
-        for _ in 0..2 {
-            let bytes = transaction.split_to(40);
-            self.follower.send_request(EXECUTOR, LedgerRequest::CommitPart { id: 7, bytes });
-        }
-        transaction
+    /// Returns a commit in three parts.
+    fn create_parts(&mut self) -> [UploadPart; 3] {
+        let signed = SignedTransaction::decode(self.follower.sign_commit(self.lease)).unwrap();
+        [0..40, 40..80, 80..signed.encoding.len()].map(|range| UploadPart {
+            header: UploadHeader::from(&signed),
+            offset: range.start as u32,
+            bytes: signed.encoding.slice(range),
+        })
     }
 
-    fn send_last_part(&mut self, id: RequestId, transaction: Bytes) {
-        let request = LedgerRequest::Commit { id, transaction, is_renewal: false };
-        self.follower.send_request(EXECUTOR, request);
+    /// Sends the first two parts of commit 7, and returns its last part.
+    fn send_first_parts(&mut self) -> UploadPart {
+        let [first, second, last] = self.create_parts();
+        [first, second].into_iter().for_each(|part| self.send_part(part));
+        last
+    }
+
+    fn send_part(&mut self, part: UploadPart) {
+        self.follower.send_request(EXECUTOR, create_upload(part, false));
     }
 
     /// Sends one commit in three parts, and one whole.
     fn send_commits(&mut self) {
         let last_part = self.send_first_parts();
-        self.send_last_part(7, last_part);
+        self.send_part(last_part);
         let transaction = self.follower.sign_commit(self.lease);
-        self.send_last_part(8, transaction);
+        let request = LedgerRequest::Commit { id: 8, transaction, is_renewal: false };
+        self.follower.send_request(EXECUTOR, request);
     }
 
     /// Runs the follower's timers. `count_copies` says how often the message at an index of
@@ -84,7 +98,8 @@ impl Route {
 
     fn take_confirmations(&mut self) -> Vec<RequestId> {
         let get_id = |response| match response {
-            LedgerResponse::Received { id } => id,
+            LedgerResponse::Received { id }
+            | LedgerResponse::Uploaded { id, has_gap: false, .. } => id,
             response => panic!("expected Received, not {response:?}"),
         };
         self.follower.take_responses(EXECUTOR).into_iter().map(get_id).collect()
@@ -121,13 +136,51 @@ fn confirms_only_what_the_leader_has_and_continues_after_an_outage() {
 }
 
 #[test]
+fn confirms_no_commit_that_expires_before_it_reaches_the_leader() {
+    let mut route = Route::new();
+    let transaction = route.follower.sign_commit(route.lease);
+    let header = UploadHeader::from(&SignedTransaction::decode(transaction.clone()).unwrap());
+    let request = LedgerRequest::Commit { id: 8, transaction, is_renewal: false };
+    route.follower.send_request(EXECUTOR, request);
+    while route.follower.get_view().get_height() <= header.valid_until_height {
+        route.leader.send_renewal(route.lease);
+        route.leader.open_block();
+        route.follower.append_entry(route.leader.seal_block());
+        route.leader.commit_log();
+        route.follower.commit_log();
+    }
+    assert!(!route.follower.take_kinds(EXECUTOR).contains(&"received"));
+}
+
+#[test]
+fn forwards_in_small_packets_after_an_executors_request_or_2_s_without_an_answer() {
+    for (is_requested, delay_ms, expected_mode) in [
+        (false, 1700, ForwardMode::Ordered),
+        (false, 2200, ForwardMode::SmallPackets),
+        (true, 0, ForwardMode::SmallPackets),
+    ] {
+        let mut route = Route::new();
+        route
+            .follower
+            .send_request(EXECUTOR, LedgerRequest::SetSegmentLimit { is_enabled: is_requested });
+        route.send_commits();
+        route.exchange_messages(Duration::from_millis(delay_ms), |_| 0);
+        route.follower.sequencer.handle_timeout(route.follower.now + BLOCK_TIME / 4, 0);
+        let Some(Output::Forward { mode, .. }) = route.follower.sequencer.poll_output() else {
+            panic!("expected a probe after {delay_ms} ms");
+        };
+        assert_eq!(mode, expected_mode, "{delay_ms} ms");
+    }
+}
+
+#[test]
 fn ignores_duplicates_of_earlier_parts() {
     let mut route = Route::new();
     let last_part = route.send_first_parts();
     route.exchange_messages(STEP, |_| 2);
-    let data = route.messages[0].clone();
+    let data = route.messages[1].clone();
     route.leader.deliver_event(Event::Forwarded { from: FOLLOWER, data });
-    route.send_last_part(7, last_part);
+    route.send_part(last_part);
     route.exchange_messages(STEP, |_| 2);
     assert_eq!((route.take_confirmations(), route.count_included_commits()), (vec![7; 3], 1));
 }
@@ -162,16 +215,70 @@ fn sends_unconfirmed_commits_to_the_next_leader() {
 }
 
 #[test]
-fn refuses_a_commit_whose_first_parts_only_the_previous_leader_has() {
+fn sends_the_first_parts_again_that_only_the_previous_leader_has() {
     let mut route = Route::new();
     let last_part = route.send_first_parts();
     route.exchange_messages(STEP, |_| 1);
     (route.leader, route.leader_index) = (Route::new().leader, 2);
     route.follower.deliver_event(Event::Following { leader: Some(2) });
-    route.send_last_part(7, last_part);
+    route.send_part(last_part);
     route.exchange_messages(BLOCK_TIME, |_| 1);
-    let kinds = route.follower.take_kinds(EXECUTOR);
-    assert_eq!(kinds, ["received", "received", "received", "unavailable"]);
+    assert_eq!((route.take_confirmations(), route.count_included_commits()), (vec![7; 3], 1));
+}
+
+#[test]
+fn continues_an_upload_on_another_voter_only_from_a_copy() {
+    for (needs_copies, expected_count) in [(true, 1), (false, 0)] {
+        let mut route = Route::new();
+        let [first, second, last] = route.create_parts();
+        route.follower.send_request(EXECUTOR, create_upload(first, false));
+        route.follower.send_request(EXECUTOR, create_upload(second, needs_copies));
+        // Voter 2 gets its own messages, and then wins an election.
+        for _ in 0..3 {
+            for (_, data) in route.follower.forwarded.extract_if(.., |(to, _)| *to == 2) {
+                route.leader.deliver_event(Event::Forwarded { from: FOLLOWER, data });
+            }
+            for (_, data) in std::mem::take(&mut route.leader.forwarded) {
+                route.follower.deliver_event(Event::Forwarded { from: 2, data });
+            }
+        }
+        route.leader.take_responses(EXECUTOR);
+        let offset = if needs_copies { last.get_end_offset() } else { 0 };
+        route.leader.send_request(EXECUTOR, create_upload(last, false));
+        let expected = LedgerResponse::Uploaded { id: 7, offset, has_gap: !needs_copies };
+        assert_eq!(route.leader.take_responses(EXECUTOR), [expected]);
+        assert_eq!(route.count_included_commits(), expected_count);
+    }
+}
+
+#[test]
+fn sends_only_one_window_of_an_upload_whose_executor_leaves() {
+    let mut route = Route::new();
+    let header = UploadHeader { byte_count: 900_000, ..route.create_parts()[0].header };
+    route.send_part(UploadPart { header, offset: 0, bytes: vec![0; 800_000].into() });
+    let (lease, height) = (route.lease, route.follower.get_view().get_height());
+    route.follower.follow_lease(EXECUTOR, lease, height);
+    route.exchange_messages(BLOCK_TIME, |_| 1);
+    let byte_count: usize = route.messages.iter().map(Bytes::len).sum();
+    assert!((60_000..70_000).contains(&byte_count), "{byte_count} bytes");
+    assert_eq!(route.follower.sequencer.get_deadline(), None);
+}
+
+#[test]
+fn refuses_an_upload_without_a_lease_or_of_other_bytes() {
+    let mut route = Route::new();
+    let [first, mut second, last] = route.create_parts();
+    route.leader.send_request(0, create_upload(first.clone(), true));
+    assert_eq!(route.leader.take_kinds(0), ["received", "unauthorized"]);
+    route.leader.take_responses(EXECUTOR);
+    second.bytes = vec![0xff; 40].into();
+    for part in [first, second, last] {
+        route.leader.send_request(EXECUTOR, create_upload(part, false));
+    }
+    assert_eq!(
+        route.leader.take_kinds(EXECUTOR),
+        ["received", "received", "received", "unavailable"]
+    );
     assert_eq!(route.count_included_commits(), 0);
 }
 
@@ -184,8 +291,8 @@ fn exempts_a_renewal_in_parts_from_the_limit_of_the_commit_queue() {
             let request = LedgerRequest::Commit { id, transaction, is_renewal: false };
             route.leader.send_request(EXECUTOR, request);
         }
-        let transaction = route.send_first_parts();
-        let request = LedgerRequest::Commit { id: 7, transaction, is_renewal };
+        let part = route.send_first_parts();
+        let request = LedgerRequest::Upload { id: 7, part, is_renewal, needs_copies: false };
         route.follower.send_request(EXECUTOR, request);
         route.exchange_messages(BLOCK_TIME, |index| usize::from(index != 1));
         let expected_kinds = [&["received"; 3], expected_refusals].concat();

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Consistency, Demand, Error, FeedBlock, GrantRange, Height, LeaseId, NodeIndex,
-    NodeStatus, PublicKey, Query, Receipt, StateHash, WatchBlock, WatchFilter, WriteCredit,
+    NodeStatus, PublicKey, Query, Receipt, SignedTransaction, StateHash, TransactionId, WatchBlock,
+    WatchFilter, WriteCredit,
 };
 
 /// Chosen by the client. Responses repeat it, and may arrive in any order.
@@ -51,7 +52,7 @@ pub enum LedgerRequest {
     /// Only the feed resolves a commit. A `Refused` says that this copy of it was dropped.
     /// `is_renewal` marks the commit of one write that renews the lease without credit.
     /// A `Body::Reconfigure` is sent as a renewal is. Both may use a connection without the feed.
-    /// `transaction` continues the `CommitPart`s with this `id`. Answered with `Received`.
+    /// Answered with `Received`.
     Commit {
         id: RequestId,
         transaction: Bytes,
@@ -65,11 +66,14 @@ pub enum LedgerRequest {
         proof: Bytes,
         operation: NodeOperation,
     },
-    /// The next bytes of a commit. Only renewals may come between its parts. Answered with
-    /// `Received`.
-    CommitPart {
+    /// A part of a commit of the lease that this connection follows. The one that ends at the
+    /// commit's end acts as its `Commit`, and may be empty. Answered with `Uploaded`.
+    Upload {
         id: RequestId,
-        bytes: Bytes,
+        part: UploadPart,
+        is_renewal: bool,
+        /// The upload may outlast this route, so the other voters should have it too.
+        needs_copies: bool,
     },
     /// Reads grants of the lease that this connection follows, from a state at `min_height` or
     /// later. Answered with `GrantParts`, in the order of the requests.
@@ -112,6 +116,39 @@ pub enum LedgerRequest {
     Versions {
         id: RequestId,
     },
+}
+
+/// Identifies the encoding of a transaction that travels in parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadHeader {
+    pub id: TransactionId,
+    pub byte_count: u32,
+    pub valid_until_height: Height,
+}
+
+impl From<&SignedTransaction> for UploadHeader {
+    fn from(signed: &SignedTransaction) -> Self {
+        let valid_until_height = signed.transaction.valid_until_height;
+        Self { id: signed.id, byte_count: signed.encoding.len() as u32, valid_until_height }
+    }
+}
+
+/// The unit of an upload, from an executor to a voter and from there to other voters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadPart {
+    pub header: UploadHeader,
+    pub offset: u32,
+    pub bytes: Bytes,
+}
+
+impl UploadPart {
+    pub fn get_end_offset(&self) -> u32 {
+        self.offset.saturating_add(self.bytes.len() as u32)
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.get_end_offset() == self.header.byte_count
+    }
 }
 
 /// What an administrator asks of one node, outside the chain.
@@ -171,7 +208,7 @@ pub enum LedgerResponse {
         id: RequestId,
         state_hash: StateHash,
     },
-    /// Only says that a `Commit` or a `CommitPart` has crossed the link. With ID 0, it says that
+    /// Only says that a `Commit` has reached the leader, or a node without one. With ID 0, it says that
     /// more bytes of a client's incomplete frame have.
     Received {
         id: RequestId,
@@ -183,4 +220,11 @@ pub enum LedgerResponse {
     },
     /// For an executor: the delegations that their players have reported as unreachable.
     ReportedUnreachable(Vec<crate::DelegationNumber>),
+    /// As `Received`, for an `Upload`. The next part should start at `offset`.
+    Uploaded {
+        id: RequestId,
+        offset: u32,
+        /// The part was ignored, because the node lacks earlier bytes.
+        has_gap: bool,
+    },
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
+use leasehold_ledger_core::Command;
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
+use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
     Body, DelegationNumber, Height, LeaseEvent, LeaseId, SignedTransaction, TransactionId,
 };
@@ -15,7 +15,6 @@ use super::Faults;
 use crate::cluster::{ProcessIndex, parse_executor_name};
 use crate::context::Context;
 use crate::genesis::get_key;
-use crate::network::ConnectionId;
 use crate::world::World;
 
 struct Target {
@@ -29,8 +28,6 @@ struct Target {
 #[derive(Default)]
 pub struct Corruptions {
     targets: Vec<Target>,
-    /// The parts of each commit that have reached a voter.
-    uploads: BTreeMap<(ConnectionId, RequestId), Vec<u8>>,
     /// By the ID of the altered commit. The executor knows only the original one.
     original_ids: BTreeMap<TransactionId, TransactionId>,
 }
@@ -53,34 +50,18 @@ impl Faults {
 }
 
 impl Context {
-    /// Takes each request that reaches a ledger node. If it replaces the last part of a commit with
-    /// a whole one, it returns the ID under which the node must discard the earlier parts.
-    pub fn corrupt_request(
-        &mut self,
-        connection: ConnectionId,
-        request: &mut LedgerRequest,
-    ) -> Option<RequestId> {
-        let Corruptions { targets, uploads, .. } = &mut self.corruptions;
-        match request {
-            _ if targets.is_empty() => {}
-            LedgerRequest::CommitPart { id, bytes } => {
-                uploads.entry((connection, *id)).or_default().extend_from_slice(bytes);
-            }
-            LedgerRequest::Cancel { id } => drop(uploads.remove(&(connection, *id))),
-            LedgerRequest::Commit { id, transaction, .. } => {
-                let mut encoding = uploads.remove(&(connection, *id)).unwrap_or_default();
-                encoding.extend_from_slice(transaction);
-                *transaction = self.corrupt_commit(encoding.into())?;
-                return Some(*id);
-            }
-            _ => {}
+    /// Takes each command of a ledger node's sessions.
+    pub fn corrupt_command(&mut self, command: &mut Command) {
+        if let Command::Commit { transaction, .. } = command
+            && !self.corruptions.targets.is_empty()
+            && let Some(altered) = self.corrupt_commit(transaction.clone())
+        {
+            *transaction = altered;
         }
-        None
     }
 
     /// Returns `None` if the commit has no checkpoint of a target.
-    fn corrupt_commit(&mut self, encoding: Bytes) -> Option<Bytes> {
-        let mut signed = SignedTransaction::decode(encoding).ok()?;
+    fn corrupt_commit(&mut self, mut signed: SignedTransaction) -> Option<SignedTransaction> {
         let Body::Commit(commit) = &mut signed.transaction.body else { return None };
         let mut executor = None;
         for checkpoint in &mut commit.checkpoints {
@@ -95,7 +76,7 @@ impl Context {
         }
         let altered = signed.transaction.sign(&get_key(executor?));
         self.corruptions.original_ids.insert(altered.id, signed.id);
-        Some(altered.encoding)
+        Some(altered)
     }
 
     pub fn restore_commit_ids(&self, response: &mut LedgerResponse) {

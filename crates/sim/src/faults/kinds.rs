@@ -36,6 +36,9 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.ledger_divergence", Faults::inject_divergence),
     ("fault.ledger_slow_disk", Faults::slow_disk),
     ("fault.ledger_unreliable_network", Faults::degrade_datagrams),
+    ("fault.ledger_slow_link", |faults, world| faults.limit_leader_bandwidth(false, world)),
+    ("fault.ledger_short_queue", |faults, world| faults.limit_leader_bandwidth(true, world)),
+    ("fault.ledger_large_packet_loss", Faults::drop_large_packets_to_leader),
     ("fault.ledger_leadership_transfer", Faults::transfer_leadership),
     ("fault.executor_kill", |faults, world| {
         faults.pick_executor(world).and_then(|it| faults.kill(it, world))
@@ -52,6 +55,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.executor_cut_from_leader", Faults::cut_executor_from_leader),
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
     ("fault.executor_slow_link", Faults::limit_executor_bandwidth),
+    ("fault.executor_large_packet_loss", Faults::drop_large_packets_from_executor),
     ("fault.executor_cut_from_executors", |faults, world| faults.cut(EXECUTORS, EXECUTORS, world)),
     ("fault.executor_isolated", Faults::isolate_executor),
     ("fault.executor_cut_from_all_but_clients", Faults::leave_executor_with_clients),

@@ -4,6 +4,7 @@ mod corruption;
 mod executors;
 mod kinds;
 mod ledger;
+mod links;
 mod liveness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ use crate::checker::ExecutorFault;
 use crate::cluster::{EXECUTORS, PROCESS_COUNT, ProcessIndex, VOTERS};
 use crate::context::{NORMAL_DISK_LATENCY, Phase};
 use crate::ledger_node::Disk;
+use crate::packet_filter::Path;
 use crate::world::World;
 
 /// An executor is healthy after a shorter pause.
@@ -42,6 +44,8 @@ enum Undo {
     EndCongestion(ProcessIndex),
     AllowDrop(ProcessIndex),
     RestoreBandwidth([LinkId; 2]),
+    RestoreLink(LinkId),
+    RestorePackets(Path),
     EndExecutorFault(ProcessIndex),
     /// The executor is healthy whenever it has a route to the leader.
     EndLinkFault(ProcessIndex),
@@ -214,6 +218,8 @@ impl Faults {
             Undo::RestoreCredits(index) => context.network.credit_fault_counts[index] -= 1,
             Undo::RestoreMemory(index) => context.memory_fault_counts[index] -= 1,
             Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
+            Undo::RestoreLink(link) => context.network.bandwidth.lift_limit(link),
+            Undo::RestorePackets(path) => context.remove_packet_filter(&path),
             Undo::EndCongestion(index) => context.network.congestion_fault_counts[index] -= 1,
             Undo::EndExecutorFault(_) | Undo::EndLinkFault(_) | Undo::AllowDrop(_) => {}
             Undo::LoseDiskBeside(index, mut side) if context.phase == Phase::Faults => {

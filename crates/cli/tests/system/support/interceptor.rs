@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::Result;
 use leasehold_cluster::NodeId;
 use leasehold_config::ExecutorConfig;
-use leasehold_ledger_core::Transfers;
+use leasehold_ledger_core::UploadStore;
 use leasehold_net::{FrameReader, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, decode_messages, encode_value};
-use leasehold_protocol::{Body, Commit, SignedTransaction};
+use leasehold_protocol::{Body, Commit, LeaseId, SignedTransaction};
 use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -73,6 +73,7 @@ pub struct Interceptor {
     shapers: Arc<[Mutex<Shaper>; 2]>,
     policy: watch::Sender<Policy>,
     blocked_voter: watch::Sender<Option<NodeId>>,
+    uploads: UploadStore,
     /// The commits that a policy acted on.
     commits: Arc<Mutex<Vec<SignedTransaction>>>,
 }
@@ -85,6 +86,7 @@ impl Interceptor {
             shapers: Arc::default(),
             policy,
             blocked_voter: watch::Sender::new(None),
+            uploads: UploadStore::default(),
             commits: Arc::default(),
         };
         let path = &system.get_node(executor).config;
@@ -152,10 +154,9 @@ impl Interceptor {
     async fn forward_requests(&self, input: ReadHalf<'_>, mut output: WriteHalf<'_>) -> Result<()> {
         let mut reader = FrameReader::new(input, MAX_RESPONSE_FRAME_BYTES);
         write_frame(&mut output, &reader.read_frame().await?.unwrap_or_default()).await?;
-        let mut transfers = Transfers::default();
         while let Some(payload) = reader.read_frame().await? {
             for request in decode_messages(&payload).collect::<Result<Vec<_>, _>>()? {
-                if self.admit_request(&request, &mut transfers)? {
+                if self.admit_request(&request)? {
                     forward_frame(&self.shapers[0], &mut output, &encode_value(&request)).await?;
                 }
             }
@@ -163,18 +164,21 @@ impl Interceptor {
         Ok(())
     }
 
-    fn admit_request(&self, request: &LedgerRequest, transfers: &mut Transfers) -> Result<bool> {
-        let transaction = match request {
-            LedgerRequest::Commit { id, transaction, .. } => {
-                transfers.complete_commit(*id, transaction.clone())
+    fn admit_request(&self, request: &LedgerRequest) -> Result<bool> {
+        let signed = match request {
+            LedgerRequest::Commit { transaction, .. } => {
+                SignedTransaction::decode(transaction.clone())?
             }
-            LedgerRequest::CommitPart { id, bytes } => {
-                transfers.add_commit_part(*id, bytes);
-                return Ok(*self.policy.borrow() != Policy::DropLargeCommits);
+            LedgerRequest::Upload { part, .. } => {
+                // The proxy has only one executor, so any lease serves as the key.
+                let offset = self.uploads.add_part(LeaseId(0), part)?;
+                if !part.is_last() || offset < part.header.byte_count {
+                    return Ok(*self.policy.borrow() != Policy::DropLargeCommits);
+                }
+                self.uploads.decode_upload(LeaseId(0), &part.header)?
             }
             _ => return Ok(true),
         };
-        let signed = SignedTransaction::decode(transaction.clone())?;
         let Body::Commit(Commit { checkpoints, .. }) = &signed.transaction.body else {
             unreachable!()
         };
@@ -186,7 +190,7 @@ impl Interceptor {
                 true
             }
             Policy::DropCheckpoints if !checkpoints.is_empty() => false,
-            Policy::DropLargeCommits if transaction.len() > 4096 => false,
+            Policy::DropLargeCommits if signed.encoding.len() > 4096 => false,
             Policy::DropCommits => false,
             _ => return Ok(true),
         };

@@ -83,7 +83,8 @@ pub async fn send_refused_commit(connection: &mut NodeConnection, commit: Bytes)
         while let Ok(
             LedgerResponse::FeedBlock { .. }
             | LedgerResponse::WriteCredit(_)
-            | LedgerResponse::Received { .. },
+            | LedgerResponse::Received { .. }
+            | LedgerResponse::Uploaded { .. },
         ) = response
         {
             response = connection.receive_response().await;

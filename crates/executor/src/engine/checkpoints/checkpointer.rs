@@ -630,10 +630,8 @@ impl Checkpointer {
         context.counters.commit_writes += u64::from(write_count);
         context.counters.commit_bytes += transaction.encoding.len() as u64;
         let commit = SentCommit {
-            id: transaction.id,
-            encoding: transaction.encoding,
+            encoded: transaction.into(),
             target_height,
-            valid_until_height,
             intake_limit,
             commit_lag_ms,
             class,

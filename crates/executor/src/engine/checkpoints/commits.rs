@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{DelegationNumber, Error, Height, Time, TransactionId};
 
@@ -10,7 +9,9 @@ use super::refusals::{RefusalMonitor, is_content_error};
 use super::upload::UploadMonitor;
 use crate::engine::clients::gate::{Barrier, Gates};
 use crate::engine::ledger::lease::Renewal;
-use crate::engine::ledger::uplink::{PACKET_BYTES, Uplink, UploadClass, UploadPriority};
+use crate::engine::ledger::uplink::{
+    Arrival, EncodedCommit, PACKET_BYTES, Uplink, UploadClass, UploadPriority,
+};
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::committed::PendingState;
 use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
@@ -26,10 +27,8 @@ pub(in crate::engine) struct SentCheckpoint {
 }
 
 pub(in crate::engine) struct SentCommit {
-    pub id: TransactionId,
-    pub encoding: Bytes,
+    pub encoded: EncodedCommit,
     pub target_height: Height,
-    pub valid_until_height: Height,
     pub intake_limit: u64,
     pub commit_lag_ms: u32,
     pub class: UploadClass,
@@ -70,9 +69,9 @@ struct Transmission {
 
 impl Transmission {
     fn send_request(&self, voters: &mut Voters, now: Time) {
-        let SentCommit { encoding, class, barriers, .. } = &self.commit;
+        let SentCommit { encoded, class, barriers, .. } = &self.commit;
         if barriers.is_empty() {
-            voters.send_commit(self.request_id, encoding.clone(), *class, now);
+            voters.send_commit(self.request_id, encoded.clone(), *class, now);
         }
     }
 }
@@ -117,7 +116,7 @@ impl Commits {
     pub fn resend_commits(&mut self, voters: &mut Voters, is_new_leader: bool, now: Time) {
         if is_new_leader {
             // A large commit may be what blocked the previous connection.
-            self.transmissions.sort_by_key(|it| it.commit.encoding.len() >= PACKET_BYTES);
+            self.transmissions.sort_by_key(|it| it.commit.encoded.encoding.len() >= PACKET_BYTES);
         }
         for transmission in &mut self.transmissions {
             let is_lost = transmission.missed_blocks > RESEND_BLOCKS;
@@ -142,12 +141,25 @@ impl Commits {
         }
     }
 
-    /// The leader has the whole commit, so any further wait is the ledger's overload. Each repetition
-    /// after `RESEND_BLOCKS` confirms that again.
-    pub fn handle_arrival(&mut self, id: RequestId) {
-        let arrived = self.transmissions.iter().filter(|sent| sent.request_id == id);
-        for checkpoint in arrived.flat_map(|sent| &sent.commit.checkpoints) {
-            self.upload.record_progress(checkpoint.number);
+    /// Once the leader has the whole commit, any further wait is the ledger's overload. Each
+    /// repetition after `RESEND_BLOCKS` confirms that again.
+    pub fn handle_arrival(
+        &mut self,
+        voters: &mut Voters,
+        id: RequestId,
+        arrival: Arrival,
+        now: Time,
+    ) {
+        let Some(sent) = self.transmissions.iter().find(|sent| sent.request_id == id) else {
+            return;
+        };
+        match arrival {
+            Arrival::Incomplete => {}
+            Arrival::Gap => sent.send_request(voters, now),
+            Arrival::Complete => {
+                let checkpoints = sent.commit.checkpoints.iter();
+                checkpoints.for_each(|checkpoint| self.upload.record_progress(checkpoint.number));
+            }
         }
     }
 
@@ -166,9 +178,15 @@ impl Commits {
     }
 
     /// Removes the commit that the block at `height` included.
-    pub fn take_included(&mut self, id: TransactionId, height: Height) -> Option<SentCommit> {
-        let position = self.iter().position(|commit| commit.id == id)?;
-        let commit = self.transmissions.remove(position).commit;
+    pub fn take_included(
+        &mut self,
+        voters: &mut Voters,
+        id: TransactionId,
+        height: Height,
+    ) -> Option<SentCommit> {
+        let position = self.iter().position(|commit| commit.encoded.header.id == id)?;
+        let Transmission { commit, request_id, .. } = self.transmissions.remove(position);
+        voters.transfers.uplink.cancel_commit(request_id);
         self.has_missed_deadline |= height > commit.target_height;
         commit.checkpoints.iter().for_each(|sent| self.upload.record_answer(sent.number));
         Some(commit)
@@ -184,7 +202,7 @@ impl Commits {
             };
             commit.class.priority == UploadPriority::Deadline && {
                 let count = commit.checkpoints.iter().filter(has_deadline).count();
-                let byte_count = commit.encoding.len() * count / commit.checkpoints.len();
+                let byte_count = commit.encoded.encoding.len() * count / commit.checkpoints.len();
                 voters.transfers.uplink.is_replaceable(*request_id, byte_count)
             }
         };
@@ -247,7 +265,7 @@ impl Commits {
         for Transmission { commit, request_id, is_refused, .. } in &self.transmissions {
             let is_late = height >= commit.target_height + uplink.count_round_trip_blocks();
             let is_blocked =
-                commit.encoding.len() < PACKET_BYTES && uplink.is_behind_other(*request_id);
+                commit.encoded.encoding.len() < PACKET_BYTES && uplink.is_behind_other(*request_id);
             if !is_late || is_blocked || *is_refused || !commit.barriers.is_empty() {
                 continue;
             }
@@ -255,9 +273,7 @@ impl Commits {
             for sent in &commit.checkpoints {
                 if is_progressing {
                     self.upload.record_progress(sent.number);
-                } else if !uplink.has_recent_part(now)
-                    && delegations.find_incarnation(sent.incarnation).is_some()
-                {
+                } else if delegations.find_incarnation(sent.incarnation).is_some() {
                     self.upload.record_stall(sent.number);
                 }
             }
@@ -276,7 +292,7 @@ impl Commits {
             let is_received = !voters.transfers.uplink.is_incomplete(sent.request_id);
             sent.missed_blocks += u64::from(is_received && sent.commit.barriers.is_empty());
             // The retries of an invalid commit are bounded whatever its validity is.
-            if sent.commit.valid_until_height > height + RESEND_BLOCKS
+            if sent.commit.encoded.header.valid_until_height > height + RESEND_BLOCKS
                 && (height - sent.commit.target_height + 1).is_multiple_of(RESEND_BLOCKS)
                 && std::mem::take(&mut sent.is_invalid)
             {
@@ -285,7 +301,8 @@ impl Commits {
                 numbers.for_each(|checkpoint| self.refusals.record_refusal(checkpoint.number));
             }
         }
-        let is_expired = |sent: &mut Transmission| sent.commit.valid_until_height <= height;
+        let is_expired =
+            |sent: &mut Transmission| sent.commit.encoded.header.valid_until_height <= height;
         let mut expired_count = 0;
         for Transmission { commit, request_id, is_invalid, .. } in
             self.transmissions.extract_if(.., is_expired)

@@ -8,7 +8,6 @@
 
 use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 
-use super::flow_window::is_transfer_progress;
 use super::timers::DOWNLOAD_STALL_BLOCKS;
 
 /// A revoke has had twice its longest deadline.
@@ -17,6 +16,16 @@ pub(in crate::engine) const MAX_STALL_BLOCKS: u64 =
 const MIN_STALL_FAILURES: u64 = 3;
 /// Large answers are tried again after this many blocks, because the path may have recovered.
 const SMALL_ANSWER_BLOCKS: u64 = 12;
+/// A path that drops large packets passes the first parts on each connection, while the window is small.
+const MIN_PROGRESS_BYTES: usize = 8 * 1024;
+/// A larger transfer has at least one full-size packet, so its arrival is progress at once.
+const MAX_PACKET_BYTES: usize = 1500;
+
+/// Whether the arrival of `byte_count` bytes, which makes `connection_bytes` on their connection,
+/// shows that the path carries bulk data.
+fn is_transfer_progress(byte_count: usize, connection_bytes: usize) -> bool {
+    connection_bytes >= MIN_PROGRESS_BYTES || byte_count > MAX_PACKET_BYTES
+}
 
 /// The counts of a [`DownloadMonitor`] at one moment. Both only increase.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -25,16 +25,6 @@ const MIN_DISCARDED_BYTES: usize = 8 * 1024;
 const MAX_UNFRAGMENTED_BYTES: usize = 512;
 /// No lease survives a longer round trip, so such a measurement is a retransmission or a pause.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(2500);
-/// A path that drops large packets passes the first parts on each connection, while the window is small.
-const MIN_PROGRESS_BYTES: usize = 8 * 1024;
-/// A larger transfer has at least one full-size packet, so its arrival is progress at once.
-const MAX_PACKET_BYTES: usize = 1500;
-
-/// Whether the arrival of `byte_count` bytes, which makes `connection_bytes` on their connection,
-/// shows that the path carries bulk data.
-pub(super) fn is_transfer_progress(byte_count: usize, connection_bytes: usize) -> bool {
-    connection_bytes >= MIN_PROGRESS_BYTES || byte_count > MAX_PACKET_BYTES
-}
 
 struct Transfer {
     id: RequestId,

@@ -1,16 +1,16 @@
 //! Sends commits to a voter in parts, so that neither a renewal nor a more urgent commit waits long
-//! behind a large one.
+//! behind a large one. On a new route, an upload continues at the offset that was last confirmed.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::{BLOCK_TIME, MAX_PARTIAL_COMMITS};
-use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{SizeClass, Time};
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::{LedgerRequest, RequestId, UploadHeader, UploadPart};
+use leasehold_protocol::{SignedTransaction, SizeClass, Time};
 
-use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES, is_transfer_progress};
+use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
 use super::timers::PROGRESS_TIMEOUT;
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
@@ -25,6 +25,8 @@ const MIN_BYTES_PER_S: f64 = 3500.0;
 /// The size of a commit with several checkpoints: the least limit on a slow link, and the limit after a loss.
 const MIN_SHARED_COMMIT_BYTES: usize = 4 * 1024;
 const RETRY_COMMIT_BYTES: usize = 16 * 1024;
+/// The voters copy an upload that needs longer, because an election or a new route may interrupt it.
+const MIN_COPIED_UPLOAD_TIME: Duration = Duration::from_secs(2);
 /// Bounds how far one size class gets ahead of the other.
 const MAX_BALANCE_BYTES: i64 = 16 * 1024;
 
@@ -50,26 +52,51 @@ impl UploadClass {
     pub const RENEWAL: Self = Self { priority: UploadPriority::Renewal, size: SizeClass::Small };
 }
 
+/// A signed transaction of this executor's lease.
+#[derive(Clone)]
+pub(in crate::engine) struct EncodedCommit {
+    pub header: UploadHeader,
+    pub encoding: Bytes,
+}
+
+impl From<SignedTransaction> for EncodedCommit {
+    fn from(signed: SignedTransaction) -> Self {
+        Self { header: UploadHeader::from(&signed), encoding: signed.encoding }
+    }
+}
+
 struct QueuedCommit {
     id: RequestId,
-    unsent: Bytes,
+    commit: EncodedCommit,
+    next_offset: u32,
     class: UploadClass,
-    is_started: bool,
+}
+
+impl QueuedCommit {
+    fn count_unsent_bytes(&self) -> usize {
+        self.commit.header.byte_count.saturating_sub(self.next_offset) as usize
+    }
+}
+
+/// What a voter's answer means for its commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::engine) enum Arrival {
+    Incomplete,
+    Complete,
+    /// The voter lacks earlier bytes, so the commit must be pushed again.
+    Gap,
 }
 
 pub(in crate::engine) struct Uplink {
     window: FlowWindow,
     queue: Vec<QueuedCommit>,
-    /// The commits whose parts the voter should discard.
-    cancelled: Vec<RequestId>,
+    /// The last answer for each commit with checkpoints that has left in parts.
+    received_offsets: BTreeMap<RequestId, u32>,
     /// The commits whose last part has left on no connection, so that no block can include them.
     pub unsent_ids: BTreeSet<RequestId>,
     /// The bytes recently sent of small commits, less those of large ones.
     balance_bytes: i64,
-    /// The bytes of large transfers that the voter has received on this connection.
-    received_bytes: usize,
-    /// When the last of those was confirmed.
-    received_time: Time,
+    /// When a large transfer was last confirmed.
     progress_time: Option<Time>,
 }
 
@@ -78,11 +105,9 @@ impl Uplink {
         Self {
             window: FlowWindow::new(TARGET_DELAY),
             queue: Vec::new(),
-            cancelled: Vec::new(),
+            received_offsets: BTreeMap::new(),
             unsent_ids: BTreeSet::new(),
             balance_bytes: 0,
-            received_bytes: 0,
-            received_time: Time::ZERO,
             progress_time: None,
         }
     }
@@ -91,8 +116,7 @@ impl Uplink {
     pub fn reset(&mut self, now: Time) {
         self.window.reset(now);
         self.queue.clear();
-        self.cancelled.clear();
-        (self.balance_bytes, self.received_bytes) = (0, 0);
+        self.balance_bytes = 0;
     }
 
     /// Returns when the connection should be replaced.
@@ -122,11 +146,6 @@ impl Uplink {
         self.has_bulk_data() && self.is_late(now)
     }
 
-    /// Whether a new route would discard parts that a slow link has carried.
-    pub fn has_slow_upload(&self) -> bool {
-        self.is_slow() && self.queue.iter().any(|commit| commit.is_started)
-    }
-
     pub fn get_round_trip(&self) -> Duration {
         self.window.get_round_trip()
     }
@@ -139,18 +158,23 @@ impl Uplink {
     pub fn push_commit(
         &mut self,
         id: RequestId,
-        encoding: Bytes,
+        commit: EncodedCommit,
         class: UploadClass,
         now: Time,
     ) -> Option<LedgerRequest> {
         if class.priority == UploadPriority::Renewal
-            && encoding.len() <= self.window.get_window_bytes()
+            && commit.encoding.len() <= self.window.get_window_bytes()
         {
-            self.window.record_transfer(id, encoding.len(), now);
-            return Some(LedgerRequest::Commit { id, transaction: encoding, is_renewal: true });
+            self.window.record_transfer(id, commit.encoding.len(), now);
+            return Some(LedgerRequest::Commit {
+                id,
+                transaction: commit.encoding,
+                is_renewal: true,
+            });
         }
         if !self.is_queued(id) {
-            self.queue.push(QueuedCommit { id, unsent: encoding, class, is_started: false });
+            let next_offset = self.received_offsets.get(&id).copied().unwrap_or(0);
+            self.queue.push(QueuedCommit { id, commit, next_offset, class });
         }
         None
     }
@@ -160,17 +184,15 @@ impl Uplink {
         commits.for_each(|commit| commit.class.priority = priority);
     }
 
-    /// Returns the position of the commit that sends the next `max_bytes`.
-    fn select_commit(&self, max_bytes: usize) -> Option<usize> {
-        let can_start = self.queue.iter().filter(|it| it.is_started).count() < MAX_PARTIAL_COMMITS;
+    /// Returns the position of the commit that sends the next part.
+    fn select_commit(&self) -> Option<usize> {
         let preferred = if self.balance_bytes <= 0 { SizeClass::Small } else { SizeClass::Large };
-        let eligible = (self.queue.iter().enumerate())
-            .filter(|(_, it)| can_start || it.is_started || it.unsent.len() <= max_bytes);
-        let (position, _) = eligible.min_by_key(|(_, QueuedCommit { class, unsent, .. })| {
+        let (position, _) = self.queue.iter().enumerate().min_by_key(|(_, queued)| {
+            let (class, unsent_bytes) = (queued.class, queued.count_unsent_bytes());
             // The shortest first meets the most deadlines. Other large commits keep their order.
             let order = match (class.priority, class.size) {
-                (UploadPriority::Deadline, _) => (false, unsent.len()),
-                (_, SizeClass::Small) => (class.size != preferred, unsent.len()),
+                (UploadPriority::Deadline, _) => (false, unsent_bytes),
+                (_, SizeClass::Small) => (class.size != preferred, unsent_bytes),
                 (_, SizeClass::Large) => (class.size != preferred, 0),
             };
             (Reverse(class.priority), order)
@@ -179,70 +201,92 @@ impl Uplink {
     }
 
     pub fn poll_request(&mut self, now: Time) -> Option<LedgerRequest> {
-        if let Some(id) = self.cancelled.pop() {
-            return Some(LedgerRequest::Cancel { id });
-        }
         let max_bytes = self.window.get_transfer_bytes()?;
-        let position = self.select_commit(max_bytes)?;
-        let commit = &mut self.queue[position];
-        let (id, bytes) = (commit.id, commit.unsent.split_to(max_bytes.min(commit.unsent.len())));
-        self.window.record_transfer(id, bytes.len(), now);
-        let change =
-            bytes.len() as i64 * if commit.class.size == SizeClass::Small { 1 } else { -1 };
+        let position = self.select_commit()?;
+        let queued = &mut self.queue[position];
+        let byte_count = max_bytes.min(queued.count_unsent_bytes());
+        let &mut QueuedCommit { id, ref commit, next_offset: offset, class } = queued;
+        let bytes = commit.encoding.slice(offset as usize..offset as usize + byte_count);
+        let part = UploadPart { header: commit.header, offset, bytes };
+        queued.next_offset = part.get_end_offset();
+        self.window.record_transfer(id, byte_count, now);
+        let change = byte_count as i64 * if class.size == SizeClass::Small { 1 } else { -1 };
         self.balance_bytes =
             (self.balance_bytes + change).clamp(-MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
-        if !commit.unsent.is_empty() {
-            commit.is_started = true;
-            return Some(LedgerRequest::CommitPart { id, bytes });
-        }
-        self.unsent_ids.remove(&id);
-        let is_renewal = self.queue.remove(position).class.priority == UploadPriority::Renewal;
-        Some(LedgerRequest::Commit { id, transaction: bytes, is_renewal })
-    }
-
-    /// Returns whether that was the commit's last part.
-    pub fn handle_received(&mut self, id: RequestId, now: Time) -> bool {
-        let byte_count = self.window.record_answer(id, now);
-        if let Some(byte_count) = byte_count.filter(|&count| count >= MIN_WINDOW_BYTES / 2) {
-            self.received_bytes += byte_count;
-            self.received_time = now;
-            if is_transfer_progress(byte_count, self.received_bytes) {
-                self.progress_time = Some(now);
+        let is_renewal = class.priority == UploadPriority::Renewal;
+        if part.is_last() {
+            self.unsent_ids.remove(&id);
+            self.queue.remove(position);
+            if offset == 0 {
+                return Some(LedgerRequest::Commit { id, transaction: part.bytes, is_renewal });
             }
         }
-        byte_count.is_some() && !self.is_incomplete(id)
+        if !is_renewal {
+            self.received_offsets.entry(id).or_insert(0);
+        }
+        let needs_copies =
+            self.exceeds_time(part.header.byte_count as usize, MIN_COPIED_UPLOAD_TIME);
+        Some(LedgerRequest::Upload { id, part, is_renewal, needs_copies })
     }
 
-    /// Drops the rest of a commit that has expired, or whose delegations have left.
+    /// `upload` is the `offset` and `has_gap` of an `Uploaded`, or `None` for a `Received`.
+    pub fn handle_answer(
+        &mut self,
+        id: RequestId,
+        upload: Option<(u32, bool)>,
+        now: Time,
+    ) -> Arrival {
+        let Some(byte_count) = self.window.record_answer(id, now) else {
+            return Arrival::Incomplete;
+        };
+        if let Some((offset, has_gap)) = upload {
+            self.received_offsets.entry(id).and_modify(|received| *received = offset);
+            if let Some(queued) = self.queue.iter_mut().find(|queued| queued.id == id) {
+                queued.next_offset = if has_gap { offset } else { offset.max(queued.next_offset) };
+            }
+            if has_gap {
+                return Arrival::Gap;
+            }
+        }
+        if byte_count >= MIN_WINDOW_BYTES / 2 {
+            self.progress_time = Some(now);
+        }
+        if self.is_incomplete(id) { Arrival::Incomplete } else { Arrival::Complete }
+    }
+
+    /// Drops the rest of a commit that has been included, has expired, or whose delegations have left.
     pub fn cancel_commit(&mut self, id: RequestId) {
         self.unsent_ids.remove(&id);
-        let removed = self.queue.extract_if(.., |commit| commit.id == id);
-        self.cancelled.extend(removed.filter(|commit| commit.is_started).map(|commit| commit.id));
+        self.received_offsets.remove(&id);
+        self.queue.retain(|queued| queued.id != id);
     }
 
     /// Whether the commit can be withdrawn, and `byte_count` bytes in its place would save over a window.
     pub fn is_replaceable(&self, id: RequestId, byte_count: usize) -> bool {
         let max_bytes = byte_count + self.window.get_window_bytes();
         self.unsent_ids.contains(&id)
-            && self.queue.iter().any(|commit| commit.id == id && commit.unsent.len() > max_bytes)
+            && self
+                .queue
+                .iter()
+                .any(|commit| commit.id == id && commit.count_unsent_bytes() > max_bytes)
     }
 
     /// Whether the measured bandwidth needs more than `duration` for the rest of a large commit.
     pub fn exceeds_upload_time(&self, id: RequestId, duration: Duration) -> bool {
         let commit = self.queue.iter().find(|it| it.id == id && it.class.size == SizeClass::Large);
-        (commit.zip(self.window.get_limiting_bytes_per_s()))
-            .is_some_and(|(it, rate)| it.unsent.len() as f64 > rate * duration.as_secs_f64())
+        commit.is_some_and(|commit| self.exceeds_time(commit.count_unsent_bytes(), duration))
+    }
+
+    fn exceeds_time(&self, byte_count: usize, duration: Duration) -> bool {
+        let bytes_per_s = self.window.get_limiting_bytes_per_s();
+        bytes_per_s
+            .is_some_and(|bytes_per_s| byte_count as f64 > bytes_per_s * duration.as_secs_f64())
     }
 
     /// Whether only a slow link delays the commit.
     pub fn is_progressing(&self, id: RequestId, now: Time) -> bool {
         let timeout = PROGRESS_TIMEOUT + self.window.get_round_trip();
         self.is_incomplete(id) && self.progress_time.is_some_and(|time| now < time + timeout)
-    }
-
-    /// Whether a part was confirmed within the last round trip, so that the next cannot be late yet.
-    pub fn has_recent_part(&self, now: Time) -> bool {
-        now < self.received_time + self.window.get_round_trip()
     }
 
     /// Whether the commit waits for the unanswered transfer of another one.
@@ -263,7 +307,7 @@ impl Uplink {
     }
 
     /// Returns the most bytes of a commit with several checkpoints. None of them commits before all
-    /// have arrived, and a new connection sends all again. `is_retry` says that one has expired before.
+    /// have arrived. `is_retry` says that one has expired before.
     pub fn get_max_commit_bytes(&self, is_retry: bool) -> usize {
         match self.window.get_limiting_bytes_per_s() {
             Some(bytes_per_s) => ((bytes_per_s * TARGET_DELAY.as_secs_f64() / 2.0) as usize)
@@ -285,7 +329,7 @@ impl Uplink {
     fn count_unsent_bytes(&self, max_class: SizeClass) -> usize {
         let is_counted =
             |it: &&QueuedCommit| max_class == SizeClass::Large || it.class.size == SizeClass::Small;
-        self.queue.iter().filter(is_counted).map(|commit| commit.unsent.len()).sum()
+        self.queue.iter().filter(is_counted).map(QueuedCommit::count_unsent_bytes).sum()
     }
 
     fn is_queued(&self, id: RequestId) -> bool {
@@ -299,14 +343,24 @@ impl Uplink {
 }
 
 #[test]
-fn counts_one_transfer_with_a_full_size_packet_as_progress() {
-    for (byte_count, is_progress_expected) in [(1100, false), (2000, true)] {
-        let (mut uplink, now) = (Uplink::new(), Time::ZERO);
-        let class = UploadClass { priority: UploadPriority::Normal, size: SizeClass::Small };
-        uplink.push_commit(1, vec![0; byte_count].into(), class, now);
-        uplink.poll_request(now);
-        uplink.push_commit(2, vec![0; 10_000].into(), class, now);
-        uplink.handle_received(1, now);
-        assert_eq!(uplink.is_progressing(2, now), is_progress_expected);
-    }
+fn continues_on_a_new_route_at_the_confirmed_offset_and_returns_to_a_gap() {
+    let (mut uplink, now) = (Uplink::new(), Time::ZERO);
+    let class = UploadClass { priority: UploadPriority::Normal, size: SizeClass::Large };
+    let id = leasehold_protocol::TransactionId([0; 32]);
+    let header = UploadHeader { id, byte_count: 500_000, valid_until_height: Default::default() };
+    let commit = EncodedCommit { header, encoding: vec![0; 500_000].into() };
+    let poll_offset = |uplink: &mut Uplink| match uplink.poll_request(now) {
+        Some(LedgerRequest::Upload { part, .. }) => part.offset,
+        request => panic!("expected an Upload, not {request:?}"),
+    };
+    uplink.push_commit(1, commit.clone(), class, now);
+    assert_eq!([poll_offset(&mut uplink), poll_offset(&mut uplink)], [0, 16_384]);
+    assert_eq!(uplink.handle_answer(1, Some((16_384, false)), now), Arrival::Incomplete);
+    uplink.reset(now);
+    uplink.push_commit(1, commit, class, now);
+    assert_eq!(poll_offset(&mut uplink), 16_384);
+    assert_eq!(uplink.handle_answer(1, Some((100, true)), now), Arrival::Gap);
+    assert_eq!(poll_offset(&mut uplink), 100);
+    assert_eq!(uplink.handle_answer(1, Some((400_000, false)), now), Arrival::Incomplete);
+    assert_eq!(poll_offset(&mut uplink), 400_000);
 }

@@ -185,9 +185,9 @@ impl Standby {
                 nonce: self.submission_count,
                 body: Body::Reconfigure { lease: context.lease, changes: changes.to_vec() },
             };
-            let encoding = transaction.sign(&context.config.key).encoding;
+            let commit = transaction.sign(&context.config.key).into();
             let id = context.voters.allocate_request_id();
-            context.voters.send_commit(id, encoding, UploadClass::RENEWAL, context.now);
+            context.voters.send_commit(id, commit, UploadClass::RENEWAL, context.now);
         }
     }
 }

@@ -14,7 +14,6 @@ mod transfers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use lease_feed::LeaseFeed;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, LeaseId, NodeIndex, Query, SigningKey, Time};
@@ -22,7 +21,7 @@ use links::{Links, ProbeStep};
 use transfers::Transfers;
 
 use super::timers::{FEED_RETRY_DELAY, LIVE_PROBE_PERIOD, PROBE_PERIOD};
-use super::uplink::{UploadClass, UploadPriority};
+use super::uplink::{Arrival, EncodedCommit, UploadClass, UploadPriority};
 use crate::engine::LedgerAction;
 
 pub(in crate::engine) struct Voters {
@@ -119,17 +118,23 @@ impl Voters {
     }
 
     /// Drops the commit if there is no route, as `send_to_leader` does.
-    pub fn send_commit(&mut self, id: RequestId, encoding: Bytes, class: UploadClass, now: Time) {
+    pub fn send_commit(
+        &mut self,
+        id: RequestId,
+        commit: EncodedCommit,
+        class: UploadClass,
+        now: Time,
+    ) {
         let is_renewal = class.priority == UploadPriority::Renewal;
         if is_renewal {
             let copy_count = if self.is_renewal_late { self.count_bypasses() } else { 1 };
             for _ in 0..copy_count {
-                let transaction = encoding.clone();
+                let transaction = commit.encoding.clone();
                 self.bypass_bulk_data(|id| LedgerRequest::Commit { id, transaction, is_renewal });
             }
         }
         let Some(node) = self.find_source() else { return };
-        match self.transfers.uplink.push_commit(id, encoding, class, now) {
+        match self.transfers.uplink.push_commit(id, commit, class, now) {
             Some(request) => self.send_request(node, request),
             None => self.continue_transfers(now),
         }
@@ -184,14 +189,20 @@ impl Voters {
         }
     }
 
-    /// Returns whether the whole commit has now arrived.
-    pub fn handle_received(&mut self, node: NodeIndex, id: RequestId, now: Time) -> bool {
+    /// As `Uplink::handle_answer`.
+    pub fn handle_upload_answer(
+        &mut self,
+        node: NodeIndex,
+        id: RequestId,
+        upload: Option<(u32, bool)>,
+        now: Time,
+    ) -> Arrival {
         if self.find_source() != Some(node) {
-            return false;
+            return Arrival::Incomplete;
         }
-        let is_complete = self.transfers.uplink.handle_received(id, now);
+        let arrival = self.transfers.uplink.handle_answer(id, upload, now);
         self.continue_transfers(now);
-        is_complete
+        arrival
     }
 
     pub fn forget_leader(&mut self, node: NodeIndex) {

@@ -30,9 +30,7 @@ impl Voters {
                     && !self.links[source].is_faulty(request_time)
                     && !self.is_renewal_overdue
             });
-            let prefers_follower =
-                now < link.avoid_until || self.transfers.uplink.has_slow_upload();
-            if status.term == self.term && prefers_follower && has_working_follower {
+            if status.term == self.term && now < link.avoid_until && has_working_follower {
                 return false;
             }
             let is_new = self.leader != Some(node) || status.term > self.term;
