@@ -11,6 +11,7 @@ carries only 6 s of a round that may take 16 s. The rest reverted although their
 - A revoked delegation stops, as before, and continues only when the feed shows the withdrawal. So the deadline needs no new argument about the self-fence.
 - A withdrawal names a height, and so exactly the revokes that its executor has seen. A delayed copy cannot lift a later revoke.
 - The final checkpoint waits for 4 blocks after the first withdrawal. Then it is sent, so a lost withdrawal costs no more than the revoke did.
+- A withdrawal renews the report, because the ledger ignores those of a revoked delegation. Without that, a second cut waited up to 8 s for the next one, and seed 6190 broke P4.
 - A move for silent writers that has had no credit yet is cancelled when they return. Otherwise every protected match would move, which takes a whole round.
 
 ## Options
@@ -19,7 +20,7 @@ carries only 6 s of a round that may take 16 s. The rest reverted although their
 |---|---|---|
 | A final checkpoint crosses the withdrawal | Forbidding the withdrawal once it is sent. A primary that leaves and returns does not know its old withdrawals, and the ledger refuses the ending `Revoked` without a revoke. | The checkpoint's ending is `Moved`. The ledger ends a revoked delegation anyway, and moves the other. |
 | Cost on a strict budget | A list costs a write per match: 20 s for 40,000. A bitmap would name delegations without paying for them. Withdrawing all and revoking the silent ones again restarts their deadline. | Ranges with exceptions. One that costs over 4 writes waits for more writers, until 9 blocks or 3.6 s after the revoke. |
-| Evidence of a writer | Any input. Seed 111 of the simulator broke P4 with it: a cut ended in one direction, and released bytes from its start. A challenge with a nonce would wait behind a slow download. | Input that continues 100 ms after a silence, or a new connection. |
+| Evidence of a writer | Any input. Seed 111 of the simulator broke P4 with it: a cut ended in one direction, and released bytes from its start. Input that continues for 100 ms. Seed 6076 broke P4 with that too, because congestion spread those bytes. | An echo of a number, or a new connection. The request can wait behind a slow download. |
 
 ## Results
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::wire::{ExecutorResponse, decode_messages};
+use leasehold_protocol::wire::{ExecutorRequest, ExecutorResponse, decode_messages};
 use leasehold_protocol::{Error, Time};
 use smallvec::SmallVec;
 
@@ -147,6 +147,10 @@ impl Core {
             }
             ExecutorResponse::Disconnect(error) => return Err(*error),
             ExecutorResponse::Replicated(_) => return Ok(()),
+            ExecutorResponse::EchoRequest(number) => {
+                link.send_request(&mut environment.network, &ExecutorRequest::Echo(number));
+                return Ok(());
+            }
             ExecutorResponse::PingRequest => {
                 link.send_ping(&mut environment.network);
                 return Ok(());

@@ -100,6 +100,7 @@ impl Handle {
             | ExecutorResponse::Disconnect(_)
             | ExecutorResponse::Replicated(_)
             | ExecutorResponse::PingRequest
+            | ExecutorResponse::EchoRequest(_)
             | ExecutorResponse::Promoted { .. } => {}
         }
     }

@@ -282,7 +282,7 @@ impl Engine {
     ) {
         let connection = &mut self.channels.connections[id];
         if connection.find_idle_time(now).is_some() && has_input() {
-            connection.input_time = now;
+            connection.record_input_time(now);
         }
     }
 

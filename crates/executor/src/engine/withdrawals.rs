@@ -110,6 +110,8 @@ impl Engine {
         self.standby.groups.lost.record_withdrawal(number, height);
         if let Some(index) = self.delegations.find_index(number) {
             self.delegations.continue_delegation(index);
+            // The ledger has ignored its reports since the revoke, and the next may be seconds away.
+            self.unreachable.add_report(number);
             self.automatic_revokes.has_deferred_reads = true;
             self.counters.withdrawn_revokes += 1;
         }
@@ -155,7 +157,7 @@ impl Engine {
                 return is_present;
             };
             let delegation = &delegations[index];
-            let (owner, contact) = (delegation.owner, channels.find_confirmed_contact(delegation));
+            let (owner, contact) = (delegation.owner, channels.poll_confirmed_contact(delegation));
             let has_returned = !delegation.is_revoke_required
                 && contact.is_some_and(|time| now - time < MAX_CONTACT_AGE);
             let is_overdue =

@@ -39,8 +39,18 @@ fn run_with_pings<'a>(
 ) {
     for _ in 0..block_count {
         games.clone().into_iter().for_each(|game| game.send_ping(fixture));
-        fixture.advance_time(Duration::from_millis(100));
-        games.clone().into_iter().for_each(|game| game.send_ping(fixture));
+        let mut revoked = Vec::from_iter(games.clone());
+        revoked.retain(|game| fixture.state.is_revoked(game.assignment.number));
+        if !revoked.is_empty() {
+            fixture.advance_time(Duration::from_millis(200));
+        }
+        for Match { writer, .. } in revoked {
+            for response in fixture.receive_responses(writer.connection) {
+                if let Response::EchoRequest(number) = response {
+                    fixture.send_requests(writer.connection, &[ExecutorRequest::Echo(number)]);
+                }
+            }
+        }
         fixture.run_blocks(1);
     }
 }
@@ -72,8 +82,20 @@ fn continues_a_delegation_only_once_the_feed_shows_the_withdrawal() {
 #[test]
 fn takes_no_input_that_the_network_held_back_for_the_return_of_a_writer() {
     let (mut fixture, game) = start_revoked_match();
-    (0..3).for_each(|_| game.send_ping(&mut fixture));
-    fixture.run_blocks(5);
+    for _ in 0..5 {
+        let requests = [ExecutorRequest::Ping, ExecutorRequest::Echo(0)];
+        fixture.send_requests(game.writer.connection, &requests);
+        fixture.run_blocks(1);
+    }
+    assert!(fixture.state.is_revoked(game.assignment.number));
+}
+
+#[test]
+fn revokes_again_without_a_new_report_if_the_writers_return_only_briefly() {
+    let (mut fixture, game) = start_revoked_match();
+    run_with_pings(&mut fixture, [&game], 1);
+    assert!(!fixture.state.is_revoked(game.assignment.number));
+    fixture.run_blocks(11);
     assert!(fixture.state.is_revoked(game.assignment.number));
 }
 

@@ -85,6 +85,8 @@ pub enum ExecutorRequest<'a> {
     AnnounceReplay { channel: ChannelId, addition_count: u32, last_number: u64 },
     /// Repeats an `Open` or an `OpenIfVacant` that got [`CloseReason::SlotHeld`].
     OpenWithFence { open: Box<Open>, fence: FenceCondition },
+    /// Answers `EchoRequest`. Unlike a `Ping`, it cannot have been sent before that.
+    Echo(u64),
 }
 
 /// Limits whom a new holder's open may fence.
@@ -242,6 +244,8 @@ pub enum ExecutorResponse<'a> {
     SwitchPlanned {
         channel: ChannelId,
     },
+    /// The client answers with `Echo` and the same number at once.
+    EchoRequest(u64),
 }
 
 /// The delegation's last committed checkpoint.

@@ -15,7 +15,7 @@ use leasehold_protocol::{
 };
 
 use super::connection::{
-    Channel, ChannelAddress, Connection, ConnectionId, MessageKind, Overflow, prefetch_subscribers,
+    Channel, ChannelAddress, ConnectionId, EchoState, MessageKind, Overflow, prefetch_subscribers,
 };
 use super::connections::{Connections, Priority};
 use super::gate::{Gate, GateIndex, GateMember, Gates};
@@ -63,27 +63,35 @@ impl Channels {
 
     /// Returns when bytes last arrived from a writer of `delegation` that hears the executor.
     pub fn get_writer_contact_time(&self, delegation: &Delegation) -> Time {
-        self.iterate_writer_connections(delegation)
-            .filter_map(|connection| connection.contact_time)
+        let writers = (delegation.channels.iter())
+            .filter(|&&address| self.connections.get_channel(address).slot.is_some());
+        writers
+            .filter_map(|address| self.connections[address.connection].contact_time)
             .fold(delegation.former_writer_contact, Time::max)
     }
 
     /// Counts only the writers that have a channel or wait for one, and that hear this executor.
-    pub fn find_confirmed_contact(&self, delegation: &Delegation) -> Option<Time> {
+    /// Asks the others for an echo.
+    pub fn poll_confirmed_contact(&mut self, delegation: &Delegation) -> Option<Time> {
         let is_awaited = !delegation.waiting_slots.is_empty();
-        self.iterate_writer_connections(delegation)
-            .filter_map(Connection::find_confirmed_contact)
-            .chain(is_awaited.then_some(delegation.former_writer_contact))
-            .max()
-    }
-
-    fn iterate_writer_connections(
-        &self,
-        delegation: &Delegation,
-    ) -> impl Iterator<Item = &Connection> {
-        (delegation.channels.iter())
-            .filter(|&&address| self.connections.get_channel(address).slot.is_some())
-            .map(|address| &self.connections[address.connection])
+        let mut contact_time = is_awaited.then_some(delegation.former_writer_contact);
+        for &address in &delegation.channels {
+            let is_writer = self.connections.get_channel(address).slot.is_some();
+            let connection = &mut self.connections[address.connection];
+            match connection.echo {
+                EchoState::Unneeded if is_writer => {
+                    contact_time = contact_time.max(connection.contact_time)
+                }
+                EchoState::Needed if is_writer => {
+                    let number = connection.received_bytes;
+                    connection.echo = EchoState::Requested(number);
+                    self.connections
+                        .send_response(address.connection, &ExecutorResponse::EchoRequest(number));
+                }
+                _ => {}
+            }
+        }
+        contact_time
     }
 
     pub fn bind_channel(

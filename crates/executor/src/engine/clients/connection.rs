@@ -19,8 +19,6 @@ pub(in crate::engine) use crate::engine::state::ids::ChannelAddress;
 pub use crate::engine::state::ids::ConnectionId;
 use crate::engine::state::ids::{DelegationIndex, GateIndex};
 
-/// Input that the network has held back arrives within this time.
-const MAX_BURST_TIME: Duration = Duration::from_millis(100);
 /// Above this much unsent output, a connection's requests wait.
 const PAUSE_OUTPUT_BYTES: usize = 256 * 1024;
 /// The same for output that waits for standbys. One stalled group's acknowledgements stay far
@@ -100,6 +98,16 @@ impl MessageKind {
     }
 }
 
+/// Input after a long silence may be from its start, so only an echo shows that the client hears
+/// this executor again.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(in crate::engine) enum EchoState {
+    #[default]
+    Unneeded,
+    Needed,
+    Requested(u64),
+}
+
 /// What must be closed because the client does not read.
 pub(in crate::engine) enum Overflow {
     Channel(ChannelId),
@@ -135,8 +143,7 @@ pub(in crate::engine) struct Connection {
     pub contact_time: Option<Time>,
     pub ping_time: Time,
     pub input_time: Time,
-    /// The first input after the last silence of `WRITER_SILENCE_TIMEOUT`.
-    resume_time: Time,
+    pub echo: EchoState,
     pub timing: OutputTiming,
 }
 
@@ -169,20 +176,24 @@ impl Connection {
             .filter(|&time| time >= MIN_REPORTED_IDLE_TIME && self.backlog.is_empty())
     }
 
-    /// As `contact_time`, but ignores the burst that ends a silence. The client may have sent that at
-    /// the start of the silence, and still not hear this executor.
-    pub fn find_confirmed_contact(&self) -> Option<Time> {
-        self.contact_time.filter(|&time| time - self.resume_time >= MAX_BURST_TIME)
+    #[inline]
+    pub fn record_input_time(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.input_time, now) >= WRITER_SILENCE_TIMEOUT {
+            self.echo = EchoState::Needed;
+        }
+    }
+
+    pub fn handle_echo(&mut self, number: u64) {
+        if self.echo == EchoState::Requested(number) {
+            self.echo = EchoState::Unneeded;
+        }
     }
 
     #[inline]
     pub fn record_input(&mut self, byte_count: usize, now: Time) {
         self.received_bytes += byte_count as u64;
         self.read_work_bytes = 0;
-        if now - self.input_time >= WRITER_SILENCE_TIMEOUT {
-            self.resume_time = now;
-        }
-        self.input_time = now;
+        self.record_input_time(now);
         self.contact_time = self.contact_time.map(|_| now);
     }
 

@@ -177,6 +177,9 @@ impl Turn<'_> {
                 let address = self.get_address(channel);
                 self.channels.start_replay(self.delegations, address, addition_count, last_number);
             }
+            ExecutorRequest::Echo(number) => {
+                self.channels.connections[self.connection].handle_echo(number)
+            }
             ExecutorRequest::Ping => {
                 let connection = &mut self.channels.connections[self.connection];
                 (connection.contact_time, connection.ping_time) = (Some(self.now), self.now);
