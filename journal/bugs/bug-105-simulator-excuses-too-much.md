@@ -74,3 +74,7 @@ but its requests arrived only after the revoke. Seed 1107216 is the revoke of a 
 
 The checks now accept a partner whose process had lost its lease before the removal, and a revoke while three refusals are outstanding. They also count a promoted standby's refusals from zero,
 after seed 5200132 reported a late revoke when that standby had withdrawn its predecessor's. The older seeds no longer repeat their runs, so only the last change was seen to end its alarm.
+
+A sweep of `--faults congested --faults client_outage --faults cut_from_clients` gave five false alarms of P4 in about 130 seeds. In four, a link worked for 0.2 to 0.4 s between two cuts and two samples,
+and the executor rightly withdrew its revoke. A cut now records that its link had worked. In the fifth, the only writer was a player whose reports had no effect, probably because its token had expired.
+Only a valid token now counts as able to report.

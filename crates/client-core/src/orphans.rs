@@ -191,7 +191,8 @@ impl Orphan {
                 self.report_at = now + UNREACHABLE_REPORT_INTERVAL;
                 Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
             }
-            Some(Continuation::Successor(successor)) => {
+            Some(Continuation::Recoverable) => return true,
+            Some(Continuation::Successor(successor) | Continuation::Recovered(successor)) => {
                 (self.subject, self.report_at) = (Subject::Delegation(successor.number), now);
                 return true;
             }

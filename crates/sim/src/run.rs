@@ -182,7 +182,8 @@ impl Run {
         let mut writers = Vec::new();
         for client in CLIENTS.filter(|&client| world.processes[client].is_running()) {
             if let Program::Client(node) = &world.processes[client].program {
-                writers.extend(node.workload.iterate_writers(is_responsive(client)));
+                writers
+                    .extend(node.workload.iterate_writers(&world.context, is_responsive(client)));
             }
         }
         let Context { checker, counters, network, .. } = &mut self.world.context;

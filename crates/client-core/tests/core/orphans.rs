@@ -97,6 +97,16 @@ fn reports_and_then_closes_a_delegation_whose_handle_no_caller_has() {
 }
 
 #[test]
+fn follows_a_delegation_through_its_recovery() {
+    let mut fixture = cancel_delegate(Step::Created, true);
+    end_delegation(&mut fixture, 1, EndReason::LeaseExpired, Continuation::Recoverable);
+    assert_eq!(confirm_bodies(&mut fixture, 18 * SECOND), []);
+    let successor = Continuation::Recovered(create_delegation(&mut fixture, 2, 2));
+    end_delegation(&mut fixture, 1, EndReason::LeaseExpired, successor);
+    assert_eq!(confirm_bodies(&mut fixture, 3 * SECOND), [create_report(2)]);
+}
+
+#[test]
 fn leaves_a_delegation_that_the_cancelled_call_did_not_create() {
     for step in [Step::Lost, Step::Submitted, Step::Created, Step::Opened] {
         assert_eq!(confirm_bodies(&mut cancel_delegate(step, false), 30 * SECOND), [], "{step:?}");

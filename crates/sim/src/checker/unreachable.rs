@@ -12,6 +12,8 @@ use crate::cluster::{ProcessIndex, parse_executor_name};
 pub struct UnreachableHistory {
     /// By delegation and executor, so that a failover starts a new one.
     deadlines: BTreeMap<(DelegationNumber, ProcessIndex), Deadline>,
+    /// The links that a fault has cut since the last sample, which may have missed that they worked.
+    cut_links: Vec<[ProcessIndex; 2]>,
 }
 
 /// An attached writer's handle, as its running client sees it.
@@ -23,6 +25,11 @@ pub struct WriterState {
 }
 
 impl Checker {
+    /// The link worked in both directions until now.
+    pub fn record_cut(&mut self, from: ProcessIndex, to: ProcessIndex) {
+        self.unreachable.cut_links.extend([[from, to], [to, from]]);
+    }
+
     /// Advances the deadline of each delegation whose writers are all cut from its executor, while
     /// one of them can report that.
     pub fn check_unreachable_delegations(
@@ -31,6 +38,10 @@ impl Checker {
         writers: &[WriterState],
         are_connected: impl Fn(ProcessIndex, ProcessIndex) -> bool,
     ) {
+        let cut_links = std::mem::take(&mut self.unreachable.cut_links);
+        let are_connected = |client, executor| {
+            are_connected(client, executor) || cut_links.contains(&[client, executor])
+        };
         let mut previous = std::mem::take(&mut self.unreachable.deadlines);
         for number in writers.iter().filter_map(|writer| writer.reported_delegation) {
             let Some(info) = self.find_delegation(number).filter(|it| it.end.is_none()) else {

@@ -120,6 +120,9 @@ impl Faults {
             return;
         }
         world.context.write_trace(from, format_args!("block to {to}"));
+        if world.context.network.are_connected(from, to) {
+            world.context.checker.record_cut(from, to);
+        }
         world.context.network.block_link(from, to);
         self.add_undo(Undo::Unblock(from, to));
     }

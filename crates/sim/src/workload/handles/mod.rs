@@ -9,6 +9,7 @@ use leasehold_client_core::{
     ConnectionState, Error, HandleOptions, State, Transaction, TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::{Credential, HandleId, Target};
+use leasehold_ledger_state::Viewer;
 use leasehold_protocol::{
     Access, Answer, Body, Continuation, Delegate, DelegationInfo, DelegationNumber, KeySet,
     Placement, Query, Rule, Scope, Time, Token, TokenOptions,
@@ -133,12 +134,20 @@ impl Workload {
     }
 
     /// `can_report` says that this client runs and reaches the ledger.
-    pub fn iterate_writers(&self, can_report: bool) -> impl Iterator<Item = WriterState> {
+    pub fn iterate_writers(
+        &self,
+        context: &Context,
+        can_report: bool,
+    ) -> impl Iterator<Item = WriterState> {
         self.handles.iter().filter(|(_, it)| it.is_writer && !it.is_detached).filter_map(
             move |(&id, handle)| {
                 let assignment = self.core.get_started(id)?.assignment;
                 let is_reporting = can_report
                     && handle.has_opened
+                    // The ledger ignores the report of a token that has ended.
+                    && handle.token.as_ref().is_none_or(|token| {
+                        !matches!(context.checker.get_state().find_viewer(Some(token)), Viewer::Anonymous)
+                    })
                     && self.core.get_connection_state(id) != ConnectionState::Disconnected;
                 Some(WriterState {
                     client: self.process,
