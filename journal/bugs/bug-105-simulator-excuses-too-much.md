@@ -78,3 +78,4 @@ after seed 5200132 reported a late revoke when that standby had withdrawn its pr
 A sweep of `--faults congested --faults client_outage --faults cut_from_clients` gave five false alarms of P4 in about 130 seeds. In four, a link worked for 0.2 to 0.4 s between two cuts and two samples,
 and the executor rightly withdrew its revoke. A cut now records that its link had worked. In the fifth, the only writer was a player whose reports had no effect, probably because its token had expired.
 Only a valid token now counts as able to report.
+The same sweep then gave four false alarms of P2: an owner's revoke in the block of a revert replaces the row's `revoke_height`, so the checks now take that of the previous block.

@@ -112,6 +112,8 @@ impl Checker {
             );
             if end.reason == EndReason::Revoked && end.is_reverted {
                 let revoke = self.get_state_at(end.height - 1).find_revoke(number);
+                // A revoke that closes the recovery in the same block replaces the row's height.
+                let revoke_height = revoke.map_or(revoke_height, |revoke| revoke.height);
                 assert!(
                     revoke.is_some_and(|revoke| revoke.author == RevokeAuthor::Executor)
                         || end.height >= revoke_height + ttl_blocks,

@@ -143,7 +143,8 @@ impl Checker {
             return;
         }
         let number = info.assignment.number;
-        let revoke_height = info.revoke_height.expect("a revoke has reverted the delegation");
+        let revoke = self.get_state_at(self.get_height() - 1).find_revoke(number);
+        let revoke_height = revoke.expect("a revoke has reverted the delegation").height;
         let revoked = super::find_delegation(self.get_state_at(revoke_height), number)
             .expect("the delegation existed at its revoke");
         // An automatic revoke's deadline has fewer blocks if they are slow.
