@@ -14,8 +14,27 @@ const SCAN_PERIOD: Duration = Duration::from_millis(50);
 /// Each costs two system calls, so this bounds a scan to about a millisecond.
 const SOCKETS_PER_SCAN: usize = 1024;
 const MIN_BACKLOG_BYTES: u32 = 4096;
-/// Two full packets a second, so that the client sees no stall and keeps pinging.
-const THROTTLED_BYTES_PER_S: u32 = 3000;
+/// Linux sends a paced socket's bytes in bursts, and then waits in proportion, also if the limit is
+/// lifted meanwhile. With its defaults, a burst has this many bytes, halved for each
+/// `BURST_HALVING_US` of the least round trip, and at least two segments.
+const MAX_BURST_BYTES: u32 = 64 * 1024;
+const BURST_HALVING_US: u32 = 512;
+const MIN_BURST_SEGMENTS: u32 = 2;
+
+#[derive(Default)]
+struct SocketState {
+    /// Those that are unsent, or lost and so to be sent again.
+    backlog_bytes: u32,
+    segment_bytes: u32,
+    min_round_trip_us: u32,
+}
+
+impl SocketState {
+    fn count_burst_bytes(&self) -> u32 {
+        let burst_bytes = MAX_BURST_BYTES.unbounded_shr(self.min_round_trip_us / BURST_HALVING_US);
+        burst_bytes.max(MIN_BURST_SEGMENTS * self.segment_bytes)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct OutputThrottle {
@@ -58,9 +77,11 @@ impl OutputThrottle {
             let index = self.next_index % index_count;
             self.next_index = index + 1;
             if let Some(socket) = find_socket(index)
-                && count_backlog_bytes(socket) >= MIN_BACKLOG_BYTES
+                && let state = read_socket_state(socket)
+                && state.backlog_bytes >= MIN_BACKLOG_BYTES
             {
-                set_max_rate(socket, THROTTLED_BYTES_PER_S);
+                // One burst a second, so that the client sees no stall and keeps pinging.
+                set_max_rate(socket, state.count_burst_bytes());
                 if let Err(position) = self.indexes.binary_search(&index) {
                     self.indexes.insert(position, index);
                 }
@@ -69,10 +90,10 @@ impl OutputThrottle {
     }
 }
 
-/// Counts the bytes that are unsent, or lost and so to be sent again. Returns 0 if the kernel does not tell.
+/// A field is 0 if the kernel does not tell.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "no library wraps TCP_INFO or SIOCOUTQNSD")]
-fn count_backlog_bytes(socket: BorrowedFd<'_>) -> u32 {
+fn read_socket_state(socket: BorrowedFd<'_>) -> SocketState {
     let (mut unsent_bytes, mut length) = (0u32, size_of::<libc::tcp_info>() as libc::socklen_t);
     // SAFETY: all zeros are a valid `tcp_info`. The calls write at most `length` bytes and one `c_int`.
     let info = unsafe {
@@ -82,7 +103,12 @@ fn count_backlog_bytes(socket: BorrowedFd<'_>) -> u32 {
         libc::ioctl(socket.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut unsent_bytes);
         info
     };
-    unsent_bytes.saturating_add(info.tcpi_lost.saturating_mul(info.tcpi_snd_mss))
+    SocketState {
+        backlog_bytes: unsent_bytes
+            .saturating_add(info.tcpi_lost.saturating_mul(info.tcpi_snd_mss)),
+        segment_bytes: info.tcpi_snd_mss,
+        min_round_trip_us: info.tcpi_min_rtt,
+    }
 }
 
 /// A failure leaves the rate as it was.
@@ -103,8 +129,8 @@ fn set_max_rate(socket: BorrowedFd<'_>, bytes_per_s: u32) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn count_backlog_bytes(_: BorrowedFd<'_>) -> u32 {
-    0
+fn read_socket_state(_: BorrowedFd<'_>) -> SocketState {
+    SocketState::default()
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -126,4 +152,29 @@ fn throttles_only_a_socket_with_a_backlog() {
         throttle.update_rates(is_needed, 2, |index| Some(sockets[index].as_fd()), Time::ZERO);
         assert_eq!(throttle.indexes, expected);
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn keeps_sending_to_a_throttled_client_on_a_short_path() {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut client, _) = listener.accept().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut buffer = vec![0; 65536];
+    // Linux does not pace a connection's first ten segments.
+    for _ in 0..20 {
+        let byte_count = socket.write(&buffer).unwrap();
+        client.read_exact(&mut buffer[..byte_count]).unwrap();
+    }
+    while socket.write(&buffer).is_ok() {}
+    OutputThrottle::default().update_rates(true, 1, |_| Some(socket.as_fd()), Time::ZERO);
+    client.set_read_timeout(Some(Duration::from_secs(8))).unwrap();
+    let buffered_bytes = rustix::io::ioctl_fionread(&client).unwrap();
+    let mut output = (&client).take(buffered_bytes + 3 * u64::from(MAX_BURST_BYTES));
+    std::io::copy(&mut output, &mut std::io::sink()).expect("no silence lasts 8 s");
 }
