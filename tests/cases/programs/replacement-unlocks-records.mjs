@@ -80,6 +80,12 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
   for (const key of keys.slice(0, 200))
     void market.waitUntilWritable([key]).then(() => unlockedKeys.push(key));
 
+  const countMissedTicks = async () => {
+    const survivors = cluster.executors.slice(isControl ? 0 : 1);
+    const counts = survivors.map((executor) => cluster.getMetric(executor, "missed_ticks_total"));
+    return (await Promise.all(counts)).reduce((sum, count) => sum + count);
+  };
+  const earlierMissedCount = await countMissedTicks();
   const startTime = Date.now();
   const command = cluster.runJsonCommand("client", "program", "replace", program, replacement);
   await sleep(500);
@@ -98,11 +104,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
     }
   }
   await client.removeProgram(program);
-  let missedCount = 0;
-  for (const executor of cluster.executors.filter((node) => cluster.isRunning(node)))
-    missedCount += await cluster.getMetric(executor, "missed_ticks_total");
-  console.log(
-    `the command took ${seconds} s, and ${missedCount} ticks were missed since the start`,
-  );
+  const missedCount = (await countMissedTicks()) - earlierMissedCount;
+  console.log(`the command took ${seconds} s, and ${missedCount} ticks were missed meanwhile`);
   return createVerdict(problems.slice(0, 5), "each match switched once, and stayed locked");
 });
