@@ -4,7 +4,9 @@ use leasehold_protocol::*;
 
 use crate::client::*;
 use crate::cluster::Cluster;
-use crate::programs::{PERIOD, assemble_counter, create_match, decode_field, start_match};
+use crate::programs::{
+    PERIOD, assemble_counter, call_program, create_match, decode_field, start_match,
+};
 
 /// Counts the migrations in the counter's balance.
 const MIGRATION: &str = "(call $increment (i32.load offset=48 (local.get 0)))";
@@ -109,6 +111,44 @@ fn successor_runs_a_rolled_back_or_new_migration_before_any_tick() {
         cluster.run_blocks(3);
         cluster.executors[1].holds_compilations = false;
         assert_switched_once(&mut cluster, successors[0].clone().unwrap(), hash);
+    }
+}
+
+#[test]
+fn recovered_match_runs_a_migration_only_if_its_log_lacks_it() {
+    for has_run in [true, false] {
+        let (mut cluster, module) = (Cluster::new(1), assemble_counter());
+        let request = create_match("m", &module, None);
+        let request = Delegate { recovery_timeout_ms: Some(20_000), ..request };
+        let assignment = start_match(&mut cluster, &module, request);
+        let mut writer = cluster.executors[0].open_writer(assignment);
+        call_program(&mut cluster.executors[0], &mut writer, b'x').unwrap();
+        let hash = deploy_variant(&mut cluster, &format_upgrade(MIGRATION));
+        cluster.run_blocks(4);
+        if has_run {
+            cluster.executors[0].holds_commits = true;
+            replace_program(&mut cluster, assignment, hash);
+            cluster.run_blocks(2);
+            assert_eq!(count_applied_migrations(&mut cluster, 0, assignment), 1);
+        }
+        cluster.executors[0].is_partitioned = true;
+        cluster.run_blocks(40);
+        let end = cluster.executors[0].get_info(assignment).end.unwrap();
+        assert_eq!(end.continuation, Continuation::Recoverable);
+        if !has_run {
+            replace_program(&mut cluster, assignment, hash);
+        }
+        assert!(cluster.executors[0].get_info(assignment).terms.upgrade.previous.is_some());
+        let fixture = &mut cluster.executors[0];
+        (fixture.is_partitioned, fixture.holds_commits) = (false, false);
+        cluster.run_blocks(30);
+        let fixture = &cluster.executors[0];
+        let continuation = fixture.get_info(assignment).end.unwrap().continuation;
+        let Continuation::Recovered(recovery) = continuation else { panic!("{continuation:?}") };
+        let successor = fixture.get_info(recovery).end.unwrap().continuation.get_successor();
+        let info = fixture.get_info(successor.unwrap());
+        assert_eq!((info.terms.get_committed_program(), info.end), (Some(hash), None));
+        assert_eq!(decode_field(&fixture.read_value("m/0").unwrap(), 0), 1);
     }
 }
 
