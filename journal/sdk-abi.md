@@ -47,7 +47,7 @@ bundlers escape it. Separating the operands is worth 14 kB with brotli and 33 kB
 save 4 kB, but need Safari 16.4. What did not pay: `wasm-opt -Oz` (2 kB with brotli, for a 104 MB build dependency), a lower inlining threshold (2 to 19 kB
 worse), and xz with a decoder in the bundle (171 kB before base64 and the decoder). Nor did LLVM's hoisting and sinking, or turning off its jump threading and two loop passes.
 
-The lengths of the 2,463 functions did not compress. A mark at each function's end replaces them, which saved 4.4 kB. A stream for the indexes of called functions, and merged streams of offsets or locals, were 0.2 to 1.8 kB worse.
+The lengths of the 2,463 functions did not compress. A mark at each function's end replaces them, which saved 4.4 kB. A second alphabet for the operands, and a stream for the labels of `br_if`, saved over 1 kB more. A stream for the indexes of called functions, and merged streams of offsets or locals, were 0.2 to 1.8 kB worse.
 
 LLVM inlines every function that has one caller, even at `opt-level = "z"`, which made functions of 25 kB. Their large frames give equal code different offsets and locals.
 Limits of 32, 96 and 256 bytes on an inlined frame saved 3.7, 5.6 and 4.2 kB of the compressed module, while the uncompressed bundle grew by 8 kB at 96.

@@ -29,6 +29,7 @@ const FUNCTION_END = " ";
 const enum Position {
   Opcode,
   Label,
+  ConditionalLabel,
   Local,
   AssignedLocal,
   LoadOffset,
@@ -39,7 +40,8 @@ const enum Position {
 }
 
 export interface EncodedModule {
-  bytesByFrequency: number[];
+  /** Those of the stream of the opcodes, and those of all others. */
+  frequentBytes: number[][];
   streams: string[];
   /** That of the first function. */
   codeOffset: number;
@@ -59,7 +61,8 @@ function getNextPosition(position: Position, opcode: number, byte: number): Posi
   }
   // An operand is a LEB128 integer, which continues while the high bit is set.
   if (position !== Position.Opcode) return byte < 0x80 ? Position.Opcode : position;
-  if (byte === 0x0c || byte === 0x0d) return Position.Label;
+  if (byte === 0x0c) return Position.Label;
+  if (byte === 0x0d) return Position.ConditionalLabel;
   if (byte === 0x10 || byte === 0x42) return Position.InlineOperand;
   if (byte === 0x20) return Position.Local;
   if (byte === 0x21 || byte === 0x22) return Position.AssignedLocal;
@@ -107,24 +110,41 @@ function isLastInstruction(part: Uint8Array, index: number): boolean {
   return readInteger(part, index + 1)[1] >= part.length;
 }
 
-export function encodeModule(module: Uint8Array): EncodedModule {
-  const bytes = module.subarray(0, findSection(module, DATA_SECTION_ID));
-  const data = Array.from(module.subarray(bytes.length), (byte) =>
-    byte < 0x7e ? String.fromCharCode(byte) : `~${byte.toString(16)}`,
-  ).join("");
+/** A byte, or a character that marks something. */
+type Token = number | string;
+
+function listFrequentBytes(streams: Token[][]): number[] {
   const counts = new Array<number>(256).fill(0);
-  for (const byte of bytes) counts[byte] = (counts[byte] as number) + 1;
-  const bytesByFrequency = [...counts.keys()].sort(
-    (left, right) => (counts[right] as number) - (counts[left] as number),
-  );
-  const symbols = counts.map((_, byte) => {
-    const rank = bytesByFrequency.indexOf(byte);
+  for (const token of streams.flat()) {
+    if (typeof token === "number") counts[token] = (counts[token] as number) + 1;
+  }
+  return [...counts.keys()]
+    .sort((left, right) => (counts[right] as number) - (counts[left] as number))
+    .slice(0, SINGLE_COUNT);
+}
+
+/** Returns all bytes, `frequentBytes` first. */
+function rankBytes(frequentBytes: number[]): number[] {
+  return [...new Set([...frequentBytes, ...new Array(256).keys()])];
+}
+
+/** Returns the characters of each byte. */
+function listSymbols(rankedBytes: number[]): string[] {
+  return rankedBytes.map((_, byte) => {
+    const rank = rankedBytes.indexOf(byte);
     const excess = rank - SINGLE_COUNT;
     const codes =
       excess < 0 ? [rank] : [SINGLE_COUNT + Math.floor(excess / CODE_COUNT), excess % CODE_COUNT];
     return String.fromCharCode(...codes.map((code) => FIRST_CODE + code));
   });
-  const streams = Array.from({ length: Position.Alignment }, (): unknown[] => []);
+}
+
+export function encodeModule(module: Uint8Array): EncodedModule {
+  const bytes = module.subarray(0, findSection(module, DATA_SECTION_ID));
+  const data = Array.from(module.subarray(bytes.length), (byte) =>
+    byte < 0x7e ? String.fromCharCode(byte) : `~${byte.toString(16)}`,
+  ).join("");
+  const streams = Array.from({ length: Position.Alignment }, (): Token[] => []);
   let position = Position.Opcode;
   let opcode = 0;
   const encodeBytes = (part: Uint8Array) => {
@@ -132,12 +152,12 @@ export function encodeModule(module: Uint8Array): EncodedModule {
       const stream = streams[getStreamIndex(position)];
       if (position === Position.Opcode) opcode = byte;
       if (position !== Position.Alignment) {
-        stream?.push(symbols[byte]);
+        stream?.push(byte);
       } else if (
         byte !== NATURAL_ALIGNMENTS[opcode - FIRST_LOAD_OPCODE] ||
         isLastInstruction(part, index)
       ) {
-        stream?.push(ALIGNMENT_ESCAPE, symbols[byte]);
+        stream?.push(ALIGNMENT_ESCAPE, byte);
       }
       position = getNextPosition(position, opcode, byte);
     }
@@ -153,12 +173,17 @@ export function encodeModule(module: Uint8Array): EncodedModule {
     offset += encodeInteger(body.length).length + body.length;
   }
   encodeBytes(bytes.subarray(offset));
-  const texts = streams.map((stream) => stream.join(""));
-  return { bytesByFrequency, streams: texts, codeOffset, dataOffset: bytes.length, data };
+  const frequentBytes = [streams.slice(0, 1), streams.slice(1)].map(listFrequentBytes);
+  const alphabets = frequentBytes.map((frequent) => listSymbols(rankBytes(frequent)));
+  const texts = streams.map((stream, index) => {
+    const symbols = alphabets[Math.min(index, 1)] as string[];
+    return stream.map((token) => (typeof token === "number" ? symbols[token] : token)).join("");
+  });
+  return { frequentBytes, streams: texts, codeOffset, dataOffset: bytes.length, data };
 }
 
 export function decodeModule({
-  bytesByFrequency,
+  frequentBytes,
   streams,
   codeOffset,
   dataOffset,
@@ -168,6 +193,7 @@ export function decodeModule({
     String.fromCharCode(parseInt(digits, 16)),
   );
   const bytes = new Uint8Array(dataOffset + characters.length);
+  const rankings = frequentBytes.map(rankBytes);
   const offsets = streams.map(() => 0);
   let length = 0;
   for (let position = Position.Opcode, opcode = 0; length < dataOffset;) {
@@ -192,7 +218,7 @@ export function decodeModule({
         const low = stream.charCodeAt(offset++) - FIRST_CODE;
         rank = SINGLE_COUNT + (rank - SINGLE_COUNT) * CODE_COUNT + low;
       }
-      byte = bytesByFrequency[rank] as number;
+      byte = rankings[Math.min(index, 1)]?.[rank] as number;
     }
     offsets[index] = offset;
     if (position === Position.Opcode) opcode = byte;
