@@ -47,6 +47,7 @@ Read or seen once, without a case.
 - A standby attaches after 20 s without its programs, and anonymous partial frames delay large requests. Both are documented limits. A client with a new address per connection can fill its IPv6 /64's share.
 - Two hanging lookups in Node can delay a third. After an outage, Node can keep a silent address first, which costs each connection up to 2.5 s.
 - The pause after a long call is a quarter of its processor time, not of its wall time (`charge_call`). On a starved core the executor fenced itself for an instant in 6 of 9 runs.
+- Bytes that a cut held back count as a writer's contact before the first revoke. If a cut opens briefly in one direction and the executor has no credit, the records return after 15.1 s (P4): 1 of 400 seeds of `--faults congested --faults client_outage --faults cut_from_clients`. A withdrawal requires an echo, and this could too.
 - A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`), and a successor that was promoted under 4 s before a cut is revoked instead of moved (`prefers_move`).
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).

@@ -13,6 +13,7 @@ carries only 6 s of a round that may take 16 s. The rest reverted although their
 - The final checkpoint waits for 4 blocks after the first withdrawal. Then it is sent, so a lost withdrawal costs no more than the revoke did.
 - A withdrawal renews the report, because the ledger ignores those of a revoked delegation. Without that, a second cut waited up to 8 s for the next one, and seed 6190 broke P4.
 - A move for silent writers that has had no credit yet is cancelled when they return. Otherwise every protected match would move, which takes a whole round.
+  The move of a match whose host cannot run its program stays. Seed 1579 found that a withdrawal cancelled it, which left the match without a timer.
 
 ## Options
 

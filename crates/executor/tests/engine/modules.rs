@@ -95,6 +95,24 @@ fn moves_a_match_whose_host_cannot_run_its_program() {
 }
 
 #[test]
+fn still_moves_a_match_whose_host_cannot_run_its_program_after_a_withdrawn_revoke() {
+    let mut cluster = Cluster::new(2);
+    (cluster.executors[0].fails_compilations, cluster.executors[0].credit) = (true, 0);
+    let assignment = start_counter(&mut cluster, "m", Some(PERIOD));
+    cluster.submit(Body::ReportUnreachable(UnreachableReport::Lease(assignment.lease)));
+    cluster.run_blocks(12);
+    assert!(cluster.executors[0].state.is_revoked(assignment.number));
+    let writer = cluster.executors[0].open_writer(assignment);
+    for credit in [0, 0, 400, 400] {
+        cluster.executors[0].credit = credit;
+        cluster.executors[0].send_requests(writer.connection, &[wire::ExecutorRequest::Ping]);
+        cluster.run_blocks(1);
+    }
+    let end = cluster.executors[0].get_info(assignment).end.unwrap();
+    assert_eq!(end.reason, EndReason::Moved);
+}
+
+#[test]
 fn moves_a_match_past_two_hosts_that_cannot_run_its_program() {
     for healthy_index in [1, 2] {
         let mut cluster = Cluster::new(3);

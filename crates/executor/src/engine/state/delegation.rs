@@ -6,8 +6,8 @@ use leasehold_machine::DelegationMachine;
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
-    Assignment, Ending, Height, PrincipalId, ProgramStatus, ProgramTerms, RecoveryOffer, SlotIndex,
-    Terms, Time, UpgradeResult,
+    Assignment, Ending, HOST_FAILURE_PREFIX, Height, PrincipalId, ProgramStatus, ProgramTerms,
+    RecoveryOffer, SlotIndex, Terms, Time, UpgradeResult,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -158,6 +158,11 @@ impl Delegation {
             let committed = self.committed.get_slot_progress(position);
             slot.has_uncommitted_fence(committed, &self.assignment).then(|| slot.get_index())
         })
+    }
+
+    /// Whether this executor cannot run its program, and so has dropped its timer and asked for a move.
+    pub fn needs_other_host(&self) -> bool {
+        self.program_error.as_ref().is_some_and(|error| error.starts_with(HOST_FAILURE_PREFIX))
     }
 
     pub fn require_revoke(&mut self) {

@@ -294,6 +294,7 @@ impl Delegations {
     pub fn continue_delegation(&mut self, index: DelegationIndex) {
         let delegation = &mut self.table[index];
         let urgency = match std::mem::take(&mut delegation.is_suspended) {
+            true if delegation.needs_other_host() => Urgency::Moved,
             true => {
                 delegation.machine.resume_applying();
                 Urgency::Periodic
@@ -305,8 +306,8 @@ impl Delegations {
 
     /// Keeps a delegation whose move has not stopped it yet, unless its program needs another host.
     pub fn cancel_move(&mut self, index: DelegationIndex) {
-        let Delegation { machine, program_error, .. } = &self.table[index];
-        if machine.get_ending().is_none() && program_error.is_none() {
+        let delegation = &self.table[index];
+        if delegation.machine.get_ending().is_none() && !delegation.needs_other_host() {
             self.schedule.lower_urgency(index, Urgency::Periodic);
         }
     }
