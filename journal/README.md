@@ -14,8 +14,8 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [The peak on 29 machines](separate-machines.md)
 - [The peak on about 1,000 machines](thousand-machines.md)
 - [The time of every operation](operation-times.md)
-- [Where the time goes](where-the-time-goes.md)
 - [Millisecond tails when the benchmark fills the machine](busy-cores.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Consensus and the ledger
 
@@ -42,6 +42,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [The distance from the floor](commit-lag.md)
 - [Checkpoint encoding: byte deltas against general compression](delta-encoding.md)
 - [Commits that miss their seal](late-commits.md)
+- [Stalled uploads, and resumable ones](resumable-uploads.md)
 
 ## Leases, standbys and placement
 
