@@ -180,7 +180,10 @@ impl Engine {
             self.check_writers(now);
             self.prioritize_uploads(now);
         }
-        if self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now) {
+        // No tick runs during a suspension, so late ticks are no reason to wait.
+        if self.lease.is_reported_suspended()
+            || self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now)
+        {
             let start = self.utilization.read_clock();
             self.run_checkpointer(now);
             self.utilization.checkpoint_time += self.utilization.read_clock() - start;

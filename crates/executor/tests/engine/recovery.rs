@@ -6,6 +6,7 @@ use leasehold_protocol::*;
 use crate::client::*;
 use crate::cluster::Cluster;
 use crate::fixture::*;
+use crate::programs;
 use crate::standby::{PRIMARY, STANDBY, start_match};
 use crate::uploads::Match;
 
@@ -158,4 +159,23 @@ fn declines_an_offer_for_another_term() {
     cluster.run_blocks(20);
     assert_eq!(get_continuation(&cluster.executors[0], assignment), Continuation::Resumable);
     assert_eq!(cluster.read_value(), None);
+}
+
+/// The fixture's clock stops while the engine has a deadline in the past.
+#[test]
+fn recovers_the_ticks_of_a_program_and_does_not_spin_during_the_suspension() {
+    let (mut cluster, module) = (Cluster::new(2), programs::assemble_counter());
+    let request = programs::create_match("m", &module, Some(programs::PERIOD));
+    let request = Delegate { recovery_timeout_ms: Some(20_000), ..request };
+    let assignment = programs::start_match(&mut cluster, &module, request);
+    cluster.run_blocks(4);
+    cluster.executors[0].holds_commits = true;
+    cluster.run_blocks(4);
+    cluster.executors[0].is_partitioned = true;
+    cluster.run_blocks(20);
+    (cluster.executors[0].is_partitioned, cluster.executors[0].holds_commits) = (false, false);
+    cluster.run_blocks(20);
+    let fixture = &cluster.executors[1];
+    let reverted_sequence = fixture.get_info(assignment).committed_sequence;
+    assert!(get_recovery(fixture, assignment).committed_sequence > reverted_sequence);
 }
