@@ -77,6 +77,7 @@ Read or seen once, without a case.
 - The simulator has [exemptions](bugs/bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
 - Its checker has [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
+- [Recovery](recovery.md) may have made these unnecessary: `Urgency::Silent`, `UploadPriority::Deadline`, `withdraw_mixed`, `list_slow_revoked` and the deferral of copies. `scripts/check-congestion` has not been run without them.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 
 ## Not tested
