@@ -53,7 +53,6 @@ Read or seen once, without a case.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - On `dd2522a3`, simulator seed 1115440 returns records after 15.03 s (P4). The report of the lost executor came late, and why was not traced.
-- A suspended executor with overdue ticks seems to spin: `Engine::get_deadline` is due while `admit_checkpoint_slice` refuses for up to 10 ms. An engine test that holds the commits of a ticking match and then partitions its executor never returns from `Fixture::advance_time`.
 - A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
