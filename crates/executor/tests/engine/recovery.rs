@@ -138,9 +138,20 @@ fn renew_lease(cluster: &mut Cluster, lease: LeaseId) {
 
 #[test]
 fn last_primary_on_the_ledger_recovers_although_it_has_only_a_replica() {
-    for (first, holder_name) in [(PRIMARY, "executor-2"), (STANDBY, "executor-1")] {
+    let cases = [
+        (PRIMARY, "executor-2", false),
+        (PRIMARY, "executor-2", true),
+        (STANDBY, "executor-1", false),
+    ];
+    for (first, holder_name, is_feed_lost) in cases {
         let (mut cluster, assignment) = revert_pair(first);
-        cluster.executors.iter_mut().for_each(|executor| executor.is_partitioned = false);
+        for executor in &mut cluster.executors {
+            // Without the old lease's feed, the standby never learns of its promotion.
+            if is_feed_lost {
+                executor.min_feed_height = executor.state.get_height();
+            }
+            executor.is_partitioned = false;
+        }
         cluster.run_blocks(20);
         assert_eq!(get_recovery(&cluster.executors[0], assignment).executor, holder_name);
         assert_eq!(cluster.read_value().unwrap(), b"applied");
