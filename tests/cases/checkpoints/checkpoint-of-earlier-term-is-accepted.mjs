@@ -16,6 +16,8 @@ import {
 import { Cluster } from "../support/cluster.mjs";
 
 const MATCH_COUNT = 60;
+const ATTEMPT_COUNT = 6;
+const MAX_LATE_ATTEMPT_COUNT = 20;
 
 /** Spins until a thread of `pid` has been runnable for `durationMs` without a break. Returns false after `timeoutMs`. */
 function waitUntilBusy(pid, durationMs, timeoutMs) {
@@ -83,6 +85,9 @@ async function runAttempt(isControl) {
   await sleep(30);
   await cluster.stopNode(standby, "SIGKILL");
   cluster.startNode(standby);
+  // If the pause came a block late, a group has already switched and given up its draining standby.
+  // The crash then hits matches without a standby, which may roll back.
+  const isLate = cluster.searchLogs(/detaching the standby/, [standby]).length > 0;
   // The next credit follows the block by some milliseconds, and would seal the commit with the old height.
   await blocks.next();
   primary.child.kill("SIGCONT");
@@ -105,12 +110,17 @@ async function runAttempt(isControl) {
   console.log(`paused while packing: ${isPacking}; ${message}`);
   client.close();
   cluster.children.forEach((child) => child.kill("SIGKILL"));
-  return { hasPassed: counts.committed === MATCH_COUNT, message };
+  const resolvedCount = (counts.committed ?? 0) + (isLate ? (counts.rolled_back ?? 0) : 0);
+  return { hasPassed: resolvedCount === MATCH_COUNT, message, isLate };
 }
 
 await runCase({ ignoresRejections: true }, async () => {
   let result;
-  for (let attempt = 0; attempt < 6 && (result?.hasPassed ?? true); attempt++)
+  for (let count = 0, lateCount = 0; count < ATTEMPT_COUNT && (result?.hasPassed ?? true);) {
+    if (lateCount === MAX_LATE_ATTEMPT_COUNT) throw new Error("the pause is always late");
     result = await runAttempt(isControl);
+    if (result.isLate) lateCount++;
+    else count++;
+  }
   return result;
 });
