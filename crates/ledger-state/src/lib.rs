@@ -45,6 +45,6 @@ pub use listing::Listing;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;
 pub use rules::Rules;
-pub use snapshot::{StateRows, is_corrupt_snapshot};
+pub use snapshot::is_corrupt_snapshot;
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
 pub use store::{Page, RecordStore, SharedPage, StoreChange};

@@ -42,12 +42,6 @@ impl From<ByteMap> for RecordMap {
     }
 }
 
-impl From<LayeredMap> for RecordMap {
-    fn from(records: LayeredMap) -> Self {
-        Self { records }
-    }
-}
-
 impl RecordMap {
     pub fn seal_changes(&mut self, height: Height) {
         self.records.seal_changes(height);

@@ -13,9 +13,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use fixture::*;
-use leasehold_ledger_state::{
-    Page, RecordStore, SharedPage, State, StateRows, StoreChange, is_corrupt_snapshot,
-};
+use leasehold_ledger_state::{Page, RecordStore, SharedPage, State, StoreChange};
 use leasehold_store::DiskStore;
 
 type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -355,51 +353,4 @@ fn a_state_on_disk_has_the_hashes_and_the_snapshots_of_one_in_memory() {
     let mut snapshot = Vec::new();
     memory.state.with_record_store(Arc::new(store)).write_snapshot(&mut snapshot).unwrap();
     assert_eq!(State::read_snapshot(&snapshot[..]).unwrap().get_hash(), memory.state.get_hash());
-}
-
-#[test]
-fn a_snapshot_streams_into_a_store_from_which_its_rows_restart() {
-    let (_parent, directory) = create_directory();
-    let (mut ledger, assignment) = Ledger::with_delegation();
-    ledger.submit_all(
-        (0..300).map(|index| (OWNER, create_put(&format!("key/{index}"), "0"))).collect(),
-    );
-    let mut snapshot = Vec::new();
-    ledger.state.write_snapshot(&mut snapshot).unwrap();
-    let refusal =
-        StateRows::split_snapshot(&snapshot[..], &mut |_| Err(ErrorKind::StorageFull.into()));
-    assert_eq!(refusal.err().unwrap().kind(), ErrorKind::StorageFull);
-
-    let (height, (sender, pages)) = (ledger.get_height(), std::sync::mpsc::sync_channel(1));
-    let (rows, store) = thread::scope(|scope| {
-        let store = scope
-            .spawn(|| DiskStore::create(&directory, CACHE_BYTES, height, &mut pages.into_iter()));
-        let rows = StateRows::split_snapshot(&snapshot[..], &mut move |page| {
-            sender.send(Ok(page)).map_err(|_| ErrorKind::BrokenPipe.into())
-        });
-        (rows.unwrap(), store.join().unwrap().unwrap())
-    });
-    ledger.state = rows.into_state(Arc::new(store));
-    ledger.state.verify_records().unwrap();
-    let write_rows = |state: &State| {
-        let mut rows = Vec::new();
-        state.write_rows(&mut rows).unwrap();
-        rows
-    };
-    let old_rows = write_rows(&ledger.state);
-    ledger.commit_value(assignment, "won", create_finish("winner"));
-    ledger.submit(OWNER, create_put("key/7", "1")).unwrap();
-    let (rows, hash) = (write_rows(&ledger.state), ledger.state.get_hash());
-    ledger.state.merge_changes().unwrap();
-    drop(ledger);
-
-    let store = Arc::new(DiskStore::open(&directory, CACHE_BYTES).unwrap());
-    let stale_state = StateRows::read(&old_rows[..]).unwrap().into_state(store.clone());
-    assert!(is_corrupt_snapshot(&stale_state.verify_records().unwrap_err()));
-    let rows = StateRows::read(&rows[..]).unwrap();
-    assert_eq!(rows.get_height(), store.get_height());
-    let ledger = Ledger::from_state(rows.into_state(store));
-    ledger.state.verify_records().unwrap();
-    assert_eq!(ledger.state.get_hash(), hash);
-    ledger.assert_record("key/7", "1", None);
 }

@@ -9,7 +9,6 @@ mod format_test;
 mod frames;
 mod layout;
 pub(crate) mod migration;
-mod rows;
 mod sharing;
 
 use std::io::{self, Read, Write};
@@ -23,12 +22,10 @@ use serde::de::DeserializeOwned;
 use self::frames::{Frame, read_frame, read_frames, write_last_frame, write_section};
 pub(crate) use self::layout::Layout;
 use self::layout::VERSION_3_MAP_NAMES;
-use self::rows::RecordTotals;
-pub use self::rows::StateRows;
 use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
 use crate::state::{Chain, Header};
-use crate::store::{ByteMap, Digest, Page, Row, SharedPage, Table};
+use crate::store::{ByteMap, Digest, Page, Row, Table};
 use crate::{Lease, State};
 
 const MAGIC: [u8; 7] = *b"LSHDSTA";
@@ -102,42 +99,25 @@ impl State {
 
     /// Reads what `write_snapshot` of this or an earlier release wrote. A corrupt snapshot is an
     /// `InvalidData` or an `UnexpectedEof` error.
-    pub fn read_snapshot(input: impl Read) -> io::Result<Self> {
-        read_any_version(input, RecordSource::Memory)
-    }
-}
-
-/// What becomes of the records of a snapshot of version 3 or later.
-enum RecordSource<'a> {
-    Memory,
-    /// The snapshot omits them.
-    Totals(RecordTotals),
-    Stream(&'a mut dyn FnMut(SharedPage) -> io::Result<()>),
-}
-
-fn read_any_version(mut input: impl Read, records: RecordSource<'_>) -> io::Result<State> {
-    let mut prefix = [0; MAGIC.len() + 1];
-    input.read_exact(&mut prefix)?;
-    match prefix.strip_prefix(&MAGIC) {
-        Some([VERSION]) => {
-            let (header, names): (_, Vec<String>) = read_header(&mut input)?;
-            read_state(
-                &mut input,
-                header,
-                &Vec::from_iter(names.iter().map(String::as_str)),
-                records,
-            )
+    pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
+        let mut prefix = [0; MAGIC.len() + 1];
+        input.read_exact(&mut prefix)?;
+        match prefix.strip_prefix(&MAGIC) {
+            Some([VERSION]) => {
+                let (header, names): (_, Vec<String>) = read_header(&mut input)?;
+                read_state(&mut input, header, &Vec::from_iter(names.iter().map(String::as_str)))
+            }
+            Some([3]) => {
+                let header = read_header(&mut input)?;
+                read_state(&mut input, header, &VERSION_3_MAP_NAMES)
+            }
+            Some([2]) => migration::read_version_2(&mut input),
+            Some([1]) => migration::read_version_1(&mut input),
+            Some([version]) => Err(to_io_error(format!(
+                "the snapshot has format version {version}, and this program reads up to {VERSION}"
+            ))),
+            _ => Err(to_io_error("the input is not a Leasehold state snapshot")),
         }
-        Some([3]) => {
-            let header = read_header(&mut input)?;
-            read_state(&mut input, header, &VERSION_3_MAP_NAMES, records)
-        }
-        Some([2]) => migration::read_version_2(&mut input),
-        Some([1]) => migration::read_version_1(&mut input),
-        Some([version]) => Err(to_io_error(format!(
-            "the snapshot has format version {version}, and this program reads up to {VERSION}"
-        ))),
-        _ => Err(to_io_error("the input is not a Leasehold state snapshot")),
     }
 }
 
@@ -153,7 +133,6 @@ fn read_state(
     input: &mut impl Read,
     (chain, header, expected_hash): (Chain, Header, StateHash),
     names: &[&str],
-    mut records: RecordSource<'_>,
 ) -> io::Result<State> {
     let mut state = State::new(chain, header);
     let maps = state.maps.list_maps();
@@ -168,21 +147,8 @@ fn read_state(
         )
     };
     let mut decoder = RowDecoder::default();
-    let (mut totals, mut write_result) = (RecordTotals::default(), Ok(()));
-    let read_result = read_frames(input, decode_elements, |elements| {
+    read_frames(input, decode_elements, |elements| {
         match elements {
-            Elements::Pages(more)
-                if names[more.map_index] == "records"
-                    && let RecordSource::Stream(write_page) = &mut records =>
-            {
-                totals.digest = totals.digest.wrapping_add(more.digest);
-                totals.count += more.pages.iter().map(Page::len).sum::<usize>();
-                write_result =
-                    more.pages.into_iter().map(SharedPage::from).try_for_each(write_page);
-                if write_result.is_err() {
-                    return Err(Error::Unavailable("a page of records was refused".to_owned()));
-                }
-            }
             Elements::Pages(more) => pages[more.map_index].append_pages(more),
             Elements::Principals(rows) => insert_rows(&mut state.principals, rows),
             Elements::Leases(rows) => insert_rows(&mut state.leases, rows),
@@ -194,15 +160,9 @@ fn read_state(
             }
         }
         Ok(())
-    });
-    write_result.and(read_result)?;
+    })?;
     for (name, pages) in names.iter().zip(pages) {
         state.maps.set_raw_map(name, pages.into_map()?);
-    }
-    match records {
-        RecordSource::Memory => {}
-        RecordSource::Totals(totals) => state.maps.records = totals.to_detached_map().into(),
-        RecordSource::Stream(_) => state.maps.records = totals.to_detached_map().into(),
     }
     check_hash(state.get_hash(), expected_hash)?;
     Ok(state)
