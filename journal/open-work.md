@@ -15,7 +15,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 ## The record store on disk
 
 [The design](record-store.md#the-design-of-the-rest) is settled, and `crates/store` is tested, but nodes keep all records in memory. The steps, in order, with files relative to `crates/`.
-Steps 1 to 6 must land together, since there is to be one storage path. The branch `store` has step 1 without a format pin, the streaming of a snapshot for step 2, and the check of step 8.
+Steps 1 to 6 must land together, since there is to be one storage path. Commit `5ce7e507`, which the next one undoes, has step 1 without a format pin, the streaming of a snapshot for step 2, and the check of step 8.
 
 1. **Rows** (`ledger-state/src/snapshot`): write and read a snapshot without the record pages, with their digest and count instead. Version its container, not the state, whose version is hashed.
 2. **Loading into a store** (`snapshot/mod.rs`, `snapshot/migration/mod.rs`, `genesis.rs`): pass record pages to `DiskStore::create` instead of collecting them, and end them with an error if the hash differs.
@@ -75,6 +75,7 @@ Read or seen once, without a case.
 
 - The simulator has [exemptions](bugs/bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
 - Its checker has [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
+- The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
 - [Recovery](recovery.md) may have made these unnecessary: `Urgency::Silent`, `UploadPriority::Deadline`, `withdraw_mixed`, `list_slow_revoked` and the deferral of copies. `scripts/check-congestion` has not been run without them.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
