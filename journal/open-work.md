@@ -12,6 +12,12 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
 
+## Upgrades
+
+- No upgrade has run under the load of `failover`, so its pauses and lag are unmeasured. The installed client of the tests is the Rust SDK.
+- A server does not keep a connection's negotiated version, since there is only one. `tests/upgrade/add_next_version.py` shows how the next release does.
+- The replay fixture of 0.1.0 detects the loss of 42 of its 59 rules. Among the others are `bundles_commits`, `queues_final_credits`, `meters_rewritten_pages` and `limits_copied_pages`.
+
 ## The record store on disk
 
 [The design](record-store.md#the-design-of-the-rest) is settled, and `crates/store` is tested, but nodes keep all records in memory. The steps, in order, with files relative to `crates/`.
