@@ -50,6 +50,7 @@ static void use_null_client(void) {
   assert(leasehold_get_length(leasehold_take_output(NULL, 1)) == 0);
   leasehold_set_time(NULL, 1);
   leasehold_handle_timeout(NULL);
+  leasehold_has_background_work(NULL);
   leasehold_handle_input(NULL, 1, NULL, 0);
   leasehold_handle_disconnect(NULL, 1, NULL);
   leasehold_release(NULL, 1);

@@ -115,6 +115,11 @@ impl Core {
         self.context.ledger.nodes.estimate_height(now)
     }
 
+    /// Whether it needs its timer although no call and no handle is open.
+    pub fn has_background_work(&self) -> bool {
+        !self.orphans.is_empty()
+    }
+
     pub fn get_deadline(&self) -> Time {
         self.next_tick
     }

@@ -1,5 +1,5 @@
 // A `delegate` times out before its handle opens, so the client must abandon the match after 15 s.
-// A TypeScript client without other work has stopped its timer by then, so the record stays locked.
+// A TypeScript client without other work must keep its timer for that.
 // With --control, the client reads the height twice a second.
 import { isControl, pollUntil, runCase } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

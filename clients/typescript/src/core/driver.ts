@@ -271,7 +271,9 @@ export class Driver {
   readonly #handleTimeout = (): void => {
     this.#advanceCore(() => {
       const delayMs = this.#core.leasehold_handle_timeout(this.#client);
-      const isIdle = this.#calls.size + this.listeners.size + this.#sockets.size === 0;
+      const isIdle =
+        this.#calls.size + this.listeners.size + this.#sockets.size === 0 &&
+        !this.#core.leasehold_has_background_work(this.#client);
       if (isIdle) [this.#timer, this.#timerDeadline] = [undefined, Infinity];
       else this.#restartTimer(delayMs);
     });

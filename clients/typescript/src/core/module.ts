@@ -63,6 +63,7 @@ export interface CoreExports {
 
   leasehold_set_time(client: Pointer, nowMs: number): void;
   leasehold_handle_timeout(client: Pointer): number;
+  leasehold_has_background_work(client: Pointer): number;
   leasehold_handle_input(client: Pointer, connection: bigint, data: Pointer, length: number): void;
   leasehold_handle_disconnect(client: Pointer, connection: bigint, reason: Pointer): void;
   leasehold_take_output(client: Pointer, connection: bigint): Pointer;

@@ -117,6 +117,15 @@ pub extern "C" fn leasehold_handle_timeout(client: Option<&Client>) -> u32 {
     u32::try_from(delay.as_nanos().div_ceil(1_000_000)).unwrap_or(u32::MAX)
 }
 
+/// Returns whether a hosted client needs its timer although it has no call, handle or connection.
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_has_background_work(client: Option<&Client>) -> bool {
+    let has_work = |connections: &Connections| {
+        connections.host.update_core(|core, _| core.has_background_work())
+    };
+    update_host(client, has_work).unwrap_or(false)
+}
+
 /// Passes on the next bytes that `connection` received.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn leasehold_handle_input(

@@ -119,8 +119,8 @@ impl Client {
             let mut infos = infos.into_iter();
             pending.retain_mut(|(index, number)| {
                 let Some(info) = infos.next().flatten() else { return true };
-                if let Some(Continuation::Successor(successor)) =
-                    info.end.as_ref().map(|end| &end.continuation)
+                if let Some(successor) =
+                    info.end.as_ref().and_then(|end| end.continuation.get_successor())
                 {
                     *number = successor.number;
                     return true;

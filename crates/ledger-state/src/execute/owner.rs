@@ -197,7 +197,11 @@ impl PendingBlock {
     ) -> Result<Assignment, Error> {
         match self.find_owned_end(owner, delegation)?.map(|end| end.continuation) {
             Some(Continuation::Resumable | Continuation::Recoverable) => {}
-            Some(Continuation::Successor(assignment) | Continuation::Recovered(assignment)) => {
+            // That one ended in the block that started it, so it is the one to continue.
+            Some(Continuation::Recovered(recovery)) => {
+                return self.resume_one(owner, recovery.number, request, change);
+            }
+            Some(Continuation::Successor(assignment)) => {
                 // Otherwise the owner would take another resume for its change of the program.
                 let terms = self.state.find_info(assignment.number, false).map(|info| info.terms);
                 let has_change =

@@ -168,6 +168,11 @@ fn only_an_automatic_revoke_is_recoverable_and_its_recovery_returns_the_records(
             let expected = (false, EndReason::Revoked, Continuation::Resumable);
             assert_eq!(game.ledger.get_end(offer.notice.number), expected);
             game.ledger.assert_record("a", "2", None);
+
+            // The owner may know only the number that reverted, and may repeat its request.
+            let successor = game.ledger.resume_delegation(first.number).unwrap();
+            assert!(game.ledger.state.is_active(successor.number));
+            assert_eq!(game.ledger.resume_delegation(first.number), Ok(successor));
         }
     }
 }
