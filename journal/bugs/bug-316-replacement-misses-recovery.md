@@ -2,6 +2,6 @@
 
 **Cause.** Its poll followed only `Continuation::Successor`.
 
-**Fix.** It uses `get_successor`. The other places that name that variant alone were read, and mean a move or a resume.
+**Fix.** It uses `get_successor`, and waits while the delegation is recoverable. Bug 317 was the same. The other places that name that variant alone were read, and mean a move or a resume.
 
-**Tests.** `programs/replacement-misses-recovery`.
+**Tests.** `programs/replacement-misses-recovery` and `programs/replacement-ignores-recovery`.

@@ -196,6 +196,9 @@ void leasehold_set_time(const struct LeaseholdClient *client, double now_ms);
 // Runs a hosted client's timers. Returns the milliseconds after which to call it again.
 uint32_t leasehold_handle_timeout(const struct LeaseholdClient *client);
 
+// Returns whether a hosted client needs its timer although it has no call, handle or connection.
+bool leasehold_has_background_work(const struct LeaseholdClient *client);
+
 // Passes on the next bytes that `connection` received.
 void leasehold_handle_input(const struct LeaseholdClient *client,
                             uint64_t connection,

@@ -64,7 +64,8 @@ fn classify_upgrade(
     if let Continuation::Terminal(_) = end.continuation {
         return Some(Err(Error::Ended(info.clone().into())));
     }
-    let is_idle = !info.is_reserved && height > end.height + RESUME_WAIT_BLOCKS;
+    let may_continue = info.is_reserved || end.continuation == Continuation::Recoverable;
+    let is_idle = !may_continue && height > end.height + RESUME_WAIT_BLOCKS;
     is_idle.then_some(Ok(Replacement::AwaitsResume))
 }
 

@@ -62,6 +62,8 @@ impl State {
         let (privacy, table) = (holder.get_privacy(), &holder.lineage.table);
         let owned_prefixes = table.iterate_prefixes().filter(|_| privacy.is_private(key));
         let mut prefixes = privacy.private_prefixes.iter().chain(owned_prefixes);
-        prefixes.find(|prefix| key.starts_with(prefix)).unwrap_or(key)
+        // A key that is private because `public` omits it has only the empty prefix.
+        let default = if privacy.is_private(key) { "" } else { key };
+        prefixes.find(|prefix| key.starts_with(prefix)).unwrap_or(default)
     }
 }
