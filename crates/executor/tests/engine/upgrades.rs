@@ -189,3 +189,63 @@ fn switches_a_match_without_a_timer_to_a_module_without_an_upgrade() {
         (Some(hash), Sequence(1))
     );
 }
+
+/// Asserts that a host's failure has ended the replacement, and that the counter still runs.
+#[track_caller]
+fn assert_continues_after_host_failure(cluster: &mut Cluster, assignment: Assignment) {
+    let fixture = &mut cluster.executors[1];
+    (fixture.holds_compilations, fixture.fails_compilations) = (false, true);
+    cluster.run_blocks(400);
+    let fixture = &mut cluster.executors[1];
+    let info = fixture.get_info(assignment);
+    assert_eq!(info.end, None);
+    assert!(info.upgrade_error.unwrap().starts_with(HOST_FAILURE_PREFIX));
+    assert_eq!(info.terms.program.unwrap().hash, ProgramHash::compute(&assemble_counter()));
+    assert_eq!(count_applied_migrations(cluster, 1, assignment), 0);
+    let tick_count = count_applied_ticks(cluster, 1);
+    cluster.run_blocks(5);
+    assert!(count_applied_ticks(cluster, 1) > tick_count);
+}
+
+fn count_applied_ticks(cluster: &Cluster, executor: usize) -> u64 {
+    let fixture = &cluster.executors[executor];
+    fixture.engine.get_status(fixture.now).counters.applied_ticks
+}
+
+#[test]
+fn promoted_standby_runs_the_previous_program_until_the_new_one_has_compiled() {
+    for can_compile in [true, false] {
+        let (mut cluster, assignment, hash) = start_counter(true);
+        cluster.executors.iter_mut().for_each(|fixture| fixture.holds_compilations = true);
+        replace_program(&mut cluster, assignment, hash);
+        cluster.run_blocks(2);
+        cluster.kill_executor(0);
+        cluster.run_blocks(35);
+        assert!(count_applied_ticks(&cluster, 1) > 0);
+        assert_eq!(count_applied_migrations(&mut cluster, 1, assignment), 0);
+        if can_compile {
+            cluster.executors[1].holds_compilations = false;
+            assert_switched_once(&mut cluster, assignment, hash);
+        } else {
+            assert_continues_after_host_failure(&mut cluster, assignment);
+        }
+    }
+}
+
+#[test]
+fn successor_keeps_the_previous_program_if_its_host_cannot_compile_the_new_one() {
+    let (mut cluster, assignment, hash) = start_counter(false);
+    cluster.executors[0].holds_compilations = true;
+    replace_program(&mut cluster, assignment, hash);
+    cluster.kill_executor(0);
+    cluster.run_blocks(35);
+    // This match keeps the previous program compiled on the remaining executor.
+    cluster.submit(Body::Delegate(create_match("other", &assemble_counter(), None)));
+    cluster.run_blocks(4);
+    cluster.executors[1].holds_compilations = true;
+    let (delegations, placement) = (vec![assignment.number], Placement::default());
+    let program_change = ProgramChange::default();
+    let effect = cluster.submit(Body::Resume { delegations, placement, program_change });
+    let Effect::Resumed(successors) = effect else { panic!("{effect:?}") };
+    assert_continues_after_host_failure(&mut cluster, successors[0].clone().unwrap());
+}

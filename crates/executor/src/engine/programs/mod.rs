@@ -98,7 +98,7 @@ impl Programs {
         self.shares.table[share].match_count += 1;
         self.time_limited_count += usize::from(program.fuel_limit > MAX_UNTIMED_FUEL);
         self.matches.resize_with(self.matches.len().max(index + 1), || None);
-        let (module, upgrade) = self.acquire_modules(delegation, None);
+        let (module, upgrade) = self.acquire_initial_modules(delegation);
         if upgrade.is_some() {
             self.shares.table[share].upgrades.push(Time::ZERO, incarnation);
         }

@@ -12,7 +12,7 @@ use leasehold_protocol::{HOST_FAILURE_PREFIX, Time, UpgradeResult};
 use leasehold_runtime::Cause;
 
 use super::modules::ModuleState;
-use super::timers::{POLL_PERIOD, TIMER_COST, move_match};
+use super::timers::{POLL_PERIOD, TIMER_COST};
 use super::{Match, Module, Programs, TickContext};
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
@@ -25,8 +25,8 @@ const MAX_UPGRADE_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct PendingUpgrade {
     number: u32,
     module: Rc<Module>,
-    /// Until then it waits for the standby. `None` if it was pending when the match started here:
-    /// the previous program may have failed, so that runs nothing before it.
+    /// Until then it waits for the standby. `None` if the previous program runs nothing before it:
+    /// see [`Programs::acquire_initial_modules`].
     standby_deadline: Option<Time>,
 }
 
@@ -47,8 +47,24 @@ impl Match {
 }
 
 impl Programs {
+    /// A pending upgrade precedes every call and tick, because a grant does not say whether the
+    /// previous program has failed. Only a promoted match does not wait for a compilation.
+    pub(super) fn acquire_initial_modules(
+        &mut self,
+        delegation: &Delegation,
+    ) -> (Rc<Module>, Option<Box<PendingUpgrade>>) {
+        let (module, mut upgrade) = self.acquire_modules(delegation, None);
+        if let Some(upgrade) = &mut upgrade
+            && delegation.is_promoted
+            && !matches!(*upgrade.module.borrow_state(), ModuleState::Ready(_))
+        {
+            upgrade.standby_deadline = Some(Time::ZERO);
+        }
+        (module, upgrade)
+    }
+
     /// Returns the program of the delegation's applied state, and the upgrade that it still needs.
-    pub(super) fn acquire_modules(
+    fn acquire_modules(
         &mut self,
         delegation: &Delegation,
         standby_deadline: Option<Time>,
@@ -130,10 +146,6 @@ impl Programs {
                 return false;
             }
             ModuleState::Invalid(error) => Some(error.to_string()),
-            ModuleState::Unavailable(reason) if state.awaits_upgrade() => {
-                move_match(context.delegations, index, reason, now);
-                return true;
-            }
             ModuleState::Unavailable(reason) => Some(format!("{HOST_FAILURE_PREFIX}{reason}")),
         };
         let (number, share) = (upgrade.number, state.share);
