@@ -1,5 +1,5 @@
-// A pending late fee makes a replay impossible. The handle nevertheless resumes at once, which closes
-// the recovery, and then rolls back a transaction that the paused executor could have committed.
+// A pending late fee makes a replay impossible. A resume would close the recovery, so the handle
+// must wait until the paused executor has committed its transaction.
 // With --control, the handle has `autoResume` instead of `replay`, and loses nothing.
 import {
   Transaction,

@@ -220,6 +220,16 @@ impl Handle {
                 Some(latest) => self.start_locating(latest.assignment.number, false),
                 None => self.close(context, Error::not_found(format!("delegation {delegation}"))),
             },
+            (Answer::Checkpoint(kept), _)
+                if !is_rolling_back
+                    && self.requests.fetched_checkpoint == Some(delegation)
+                    && let Some(DelegationInfo { end: Some(end), .. }) =
+                        self.recoverable.as_deref()
+                    && height >= end.height =>
+            {
+                let allows_replay = kept.is_some_and(|kept| self.outcomes.can_replay_on(&kept));
+                self.requests.allows_replay = Some(allows_replay);
+            }
             (Answer::Checkpoint(_), _)
                 if self.requests.fetched_checkpoint != self.outcomes.get_awaited_checkpoint() => {}
             (Answer::Checkpoint(base), _) if !is_rolling_back => {

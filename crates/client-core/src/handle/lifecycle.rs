@@ -162,7 +162,7 @@ impl Handle {
         let requests = &mut self.requests;
         requests.raise_poll_height(assignment.start_height);
         requests.delay_polls(now);
-        requests.report_at = now;
+        (requests.report_at, requests.allows_replay) = (now, None);
         (requests.revoke, requests.resume_validity) = (Request::DUE, None);
         (requests.is_revoked, self.has_all_updates) = (false, false);
         self.calls.observe_successor();

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    DelegationNumber, KeyPreamble, Operation, Sequence, Time, Version, decode_operations,
+    CommittedState, DelegationNumber, KeyPreamble, Operation, Sequence, Time, Version,
+    decode_operations,
 };
 use rustc_hash::FxHashMap;
 
@@ -277,6 +278,17 @@ impl Outcomes {
             ReplayBase::Known { .. } => self.recovery = Recovery::RollbackToCheckpoint,
         }
         false
+    }
+
+    /// Predicts [`Self::check_replay_base`] for a successor that starts from `kept`.
+    pub fn can_replay_on(&self, kept: &CommittedState) -> bool {
+        match self.replay_base {
+            _ if kept.addition_count == 0 => true,
+            ReplayBase::Known { addition_count } if self.pipeline.get_replay_range().is_some() => {
+                addition_count == kept.addition_count
+            }
+            _ => kept.allows_replay && !kept.is_redacted,
+        }
     }
 
     /// Returns the delegation whose checkpoint the handle needs before it can use a channel.

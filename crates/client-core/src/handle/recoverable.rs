@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use leasehold_protocol::{Assignment, DelegationInfo, Height};
+use leasehold_protocol::{Assignment, DelegationInfo, Height, Query};
 
 use super::channel::Channel;
+use super::outcomes::Recovery;
 use super::{Handle, Phase, Startup};
 use crate::Event;
 use crate::core::Context;
@@ -21,7 +22,7 @@ impl Handle {
         let is_closing = self.admission.get_close_reason().is_some();
         if is_closing && !self.outcomes.has_undecided() {
             self.advance_closing(context);
-        } else if !is_closing && !info.is_reserved && self.resumes_before_decision(info) {
+        } else if !is_closing && !info.is_reserved && self.check_early_resume(context, info) {
             self.start_resume(context);
         }
         self.continue_revoke(context);
@@ -29,14 +30,28 @@ impl Handle {
     }
 
     /// A resume closes the recovery. So an automatic one waits, unless it loses no transaction.
-    fn resumes_before_decision(&self, info: &DelegationInfo) -> bool {
+    fn check_early_resume(&mut self, context: &mut Context, info: &DelegationInfo) -> bool {
         let is_lossless = match self.startup {
             Startup::Pending { is_creator, .. } => is_creator == Some(true),
             Startup::Complete(_) => {
-                self.can_replay() && self.outcomes.is_replay_complete(info.committed_sequence)
+                self.can_replay()
+                    && self.outcomes.recovery != Recovery::RollbackToCheckpoint
+                    && self.outcomes.is_replay_complete(info.committed_sequence)
+                    && self.check_kept_state(context)
             }
         };
         self.calls.is_resuming() || (is_lossless && self.will_resume())
+    }
+
+    /// Returns whether the kept state is known to allow the replay, and fetches it if necessary.
+    fn check_kept_state(&mut self, context: &mut Context) -> bool {
+        if self.outcomes.pipeline.get_uncommitted_count() == 0 && !self.outcomes.is_recovering() {
+            return true;
+        }
+        if self.requests.allows_replay.is_none() {
+            self.start_fetch(context, Query::Checkpoint(self.outcomes.delegation));
+        }
+        self.requests.allows_replay == Some(true)
     }
 
     /// The ledger showed at `height` that `successor` has recovered the delegation of `info`.

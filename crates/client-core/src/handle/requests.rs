@@ -61,6 +61,8 @@ pub(super) struct Requests {
     pub fetch: Request,
     /// The delegation of the last fetch, if that is a `Query::Checkpoint`.
     pub fetched_checkpoint: Option<DelegationNumber>,
+    /// Whether the kept state of the recoverable delegation allows a replay, once it is fetched.
+    pub allows_replay: Option<bool>,
     pub resume: Request,
     /// A resume that timed out may still take effect up to this height.
     pub resume_validity: Option<Height>,
@@ -82,6 +84,7 @@ impl Requests {
             poll_at: Time::ZERO,
             fetch: Request::DUE,
             fetched_checkpoint: None,
+            allows_replay: None,
             resume: Request::DUE,
             resume_validity: None,
             revoke: Request::DUE,
