@@ -1,5 +1,5 @@
 // An executor gets one SIGTERM while it is cut off from the ledger, and its lease expires. When the
-// ledger is reachable again, it exits with 0 instead of registering and committing its match.
+// ledger is reachable again, it must register and commit its match before it exits.
 // With --control, the SIGTERM follows the recovery.
 import {
   Transaction,

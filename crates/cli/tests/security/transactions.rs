@@ -79,6 +79,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         utilization_percent: 0,
         versions: Default::default(),
         first_lease: None,
+        is_draining: false,
     });
     let Effect::Registered { lease: own_lease, .. } =
         fixture.submit_body(&key, registration).await?

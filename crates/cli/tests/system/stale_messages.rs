@@ -210,6 +210,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         utilization_percent: 0,
         versions: Default::default(),
         first_lease: None,
+        is_draining: false,
     });
     let Effect::Registered { lease, .. } =
         system.create_client("executor")?.submit(body).await?.effect

@@ -495,7 +495,7 @@ impl Engine {
         }
         self.retain_replicas();
         self.leave_groups(now);
-        self.lease.abandon_lease();
+        self.lease.abandon_lease(self.recoveries.count_retained() > 0);
         self.echoes.forget_lease();
         self.delegations.capacity.clear_owners();
         self.channels.forget_lease();

@@ -154,6 +154,7 @@ impl Engine {
             self.become_standby(info.id, now);
         } else if !is_primary {
             self.hand_over_group(info.id, now);
+            self.recoveries.confirm_handover(info.id);
         }
         self.update_standby(now, |standby, context| {
             standby.replicas.handle_change(context, info);

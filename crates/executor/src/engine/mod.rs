@@ -442,9 +442,10 @@ impl Engine {
         self.request_moves();
     }
 
-    /// Whether the process can exit without reverting anything.
+    /// Whether the process can exit without reverting anything, or abandoning a recovery.
     pub fn is_drained(&self) -> bool {
         self.lease.is_drained()
+            && (self.lease.get_id().is_none() || self.recoveries.is_settled())
             && !self.standby.replicas.is_needed()
             && self.delegations.len() + self.voters.transfers.loader.count_loads() == 0
             && !self.feed.has_pending_blocks()

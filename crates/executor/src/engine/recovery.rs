@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, ITEMS_PER_WRITE};
 use leasehold_protocol::wire::CloseReason;
 use leasehold_protocol::{
-    Body, DelegationNumber, Ending, Error, Height, PrimaryTerm, PromotedMember, RecoveryOffer,
-    Sequence, Time,
+    Body, DelegationNumber, Ending, Error, GroupId, Height, PrimaryTerm, PromotedMember,
+    RecoveryOffer, Sequence, Time,
 };
 use rustc_hash::FxHashMap;
 
@@ -51,6 +51,21 @@ pub(super) struct Recoveries {
 impl Recoveries {
     pub fn count_retained(&self) -> usize {
         self.retained.len()
+    }
+
+    /// Whether no state awaits an offer, and the ledger has included every decline.
+    pub fn is_settled(&self) -> bool {
+        self.retained.is_empty() && self.declined.is_empty()
+    }
+
+    /// The feed shows another primary of `group`, and has delivered every earlier revert. The first
+    /// block without an offer then discards the members' states, which would otherwise delay a drain.
+    pub fn confirm_handover(&mut self, group: GroupId) {
+        for retained in self.retained.values_mut() {
+            if retained.term.is_some_and(|(id, _)| id == group) {
+                retained.blocks_without_offer = MAX_BLOCKS_WITHOUT_OFFER;
+            }
+        }
     }
 
     /// The ledger has ended the offer with the reserved `number`, if that is one.

@@ -190,3 +190,72 @@ fn recovers_the_ticks_of_a_program_and_does_not_spin_during_the_suspension() {
     let reverted_sequence = fixture.get_info(assignment).committed_sequence;
     assert!(get_recovery(fixture, assignment).committed_sequence > reverted_sequence);
 }
+
+fn run_until_drained(cluster: &mut Cluster, executor: usize) {
+    for _ in 0..60 {
+        if cluster.executors[executor].engine.is_drained() {
+            return;
+        }
+        cluster.run_blocks(1);
+    }
+    panic!("the drain of executor {executor} did not end within 60 blocks");
+}
+
+#[test]
+fn drain_registers_as_draining_and_recovers_a_delegation_or_a_replica() {
+    for holder in [PRIMARY, STANDBY] {
+        let (mut cluster, assignment) = revert_pair(1 - holder);
+        let fixture = &mut cluster.executors[holder];
+        fixture.engine.start_drain();
+        // Without the old lease's feed, the standby never learns of its promotion.
+        (fixture.min_feed_height, fixture.is_partitioned) = (fixture.state.get_height(), false);
+        for _ in 0..20 {
+            let fixture = &cluster.executors[holder];
+            assert!(fixture.state.iterate_leases().all(|lease| lease.info.is_draining));
+            assert!(!fixture.engine.is_drained() || cluster.read_value().is_some());
+            cluster.run_blocks(1);
+        }
+        assert!(cluster.executors[holder].engine.is_drained());
+        get_recovery(&cluster.executors[0], assignment);
+        assert_eq!(cluster.read_value().unwrap(), b"applied");
+    }
+}
+
+#[test]
+fn drain_ends_after_the_ledger_has_included_its_decline() {
+    let (mut cluster, assignment) = revert_pair(PRIMARY);
+    cluster.executors[STANDBY].alter_event = Some(|event| {
+        if let LeaseEvent::RecoveryOffered(offer) = event {
+            offer.term = None;
+        }
+    });
+    cluster.executors[STANDBY].engine.start_drain();
+    cluster.executors[STANDBY].is_partitioned = false;
+    run_until_drained(&mut cluster, STANDBY);
+    assert_eq!(get_continuation(&cluster.executors[0], assignment), Continuation::Resumable);
+}
+
+#[test]
+fn drain_ends_if_no_offer_arrives() {
+    let (mut cluster, _) = revert_pair(PRIMARY);
+    cluster.executors[PRIMARY].engine.start_drain();
+    cluster.executors[PRIMARY].is_partitioned = false;
+    run_until_drained(&mut cluster, PRIMARY);
+    assert_eq!(count_retained(&cluster.executors[PRIMARY]), 0);
+}
+
+#[test]
+fn drain_without_a_lease_ends_after_the_max_recovery_timeout() {
+    let mut fixture = Fixture::new();
+    revert_in_partition(&mut fixture, Some(20_000), false);
+    fixture.engine.start_drain();
+    (fixture.is_partitioned, fixture.drops_relays) = (false, true);
+    while fixture.get_lease().is_some() {
+        fixture.run_blocks(1);
+    }
+    fixture.is_partitioned = true;
+    fixture.advance_time(limits::MAX_RECOVERY_TIMEOUT - 2 * limits::BLOCK_TIME);
+    assert!(!fixture.engine.is_drained());
+    fixture.advance_time(3 * limits::BLOCK_TIME);
+    assert!(fixture.engine.is_drained());
+}

@@ -20,6 +20,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             utilization_percent: 0,
             versions: Default::default(),
             first_lease: None,
+            is_draining: false,
         });
         node.submit_body(EXECUTOR, body);
     }

@@ -213,6 +213,7 @@ impl Node {
                 utilization_percent: 0,
                 versions: Default::default(),
                 first_lease: None,
+                is_draining: false,
             }),
         );
         self.run_block();

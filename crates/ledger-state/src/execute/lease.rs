@@ -140,7 +140,7 @@ impl PendingBlock {
             byte_count: 0,
             renewal_height: self.get_height(),
             expiry_height,
-            is_draining: false,
+            is_draining: registration.is_draining,
             is_cordoned: self.state.maps.executors.is_cordoned(executor),
             region: region.map(str::to_owned),
             zone: registration.zone.clone().filter(|_| self.state.get_rules().records_zones),

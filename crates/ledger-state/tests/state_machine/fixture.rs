@@ -101,6 +101,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         utilization_percent: 0,
         versions: Default::default(),
         first_lease: None,
+        is_draining: false,
     })
 }
 

@@ -125,6 +125,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 utilization_percent: 0,
                 versions: Default::default(),
                 first_lease: None,
+                is_draining: false,
             }),
         )
     };

@@ -203,6 +203,8 @@ pub struct Registration {
     pub zone: Option<String>,
     /// The first lease of this process, if it has had one. It identifies the holder of recoveries.
     pub first_lease: Option<LeaseId>,
+    /// The lease serves only recoveries, and receives no other delegation.
+    pub is_draining: bool,
 }
 
 crate::define_layout!(Registration {
@@ -212,6 +214,7 @@ crate::define_layout!(Registration {
         versions,
         zone,
         first_lease,
+        is_draining,
     ],
 });
 

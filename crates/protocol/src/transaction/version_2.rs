@@ -180,6 +180,7 @@ impl From<Body> for super::Body {
                     utilization_percent: 0,
                     versions: Default::default(),
                     first_lease: None,
+                    is_draining: false,
                 })
             }
             Body::Commit(old) => Self::Commit(old.into()),

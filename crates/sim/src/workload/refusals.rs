@@ -128,6 +128,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             utilization_percent: 0,
             versions: Default::default(),
             first_lease: None,
+            is_draining: false,
         }),
         Body::Commit(Commit {
             lease,

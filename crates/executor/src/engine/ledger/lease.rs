@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::limits::{BLOCK_TIME, RENEWAL_BLOCKS};
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_RECOVERY_TIMEOUT, RENEWAL_BLOCKS};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{Effect, Height, LeaseId, Receipt, Time};
 
@@ -66,11 +66,21 @@ pub(in crate::engine) struct LeaseKeeper {
     pub registration: Registration,
     lease: Option<Lease>,
     is_draining: bool,
+    /// The last lease has left retained states, for whose offers even a drain registers another.
+    needs_recovery_lease: bool,
+    /// When a drain stops that registration.
+    recovery_deadline: Option<Time>,
 }
 
 impl LeaseKeeper {
     pub fn new(config: EngineConfig) -> Self {
-        Self { registration: Registration::new(config), lease: None, is_draining: false }
+        Self {
+            registration: Registration::new(config),
+            lease: None,
+            is_draining: false,
+            needs_recovery_lease: false,
+            recovery_deadline: None,
+        }
     }
 
     #[inline]
@@ -108,6 +118,7 @@ impl LeaseKeeper {
 
     pub fn start_drain(&mut self) {
         self.is_draining = true;
+        self.registration.is_draining = true;
         if let Some(lease) = &mut self.lease {
             lease.renew_at = Time::ZERO;
         }
@@ -116,6 +127,7 @@ impl LeaseKeeper {
     /// Whether a drain has started, and the ledger places nothing more here.
     pub fn is_drained(&self) -> bool {
         self.is_draining
+            && !self.needs_recovery_lease
             && !self.registration.is_pending()
             && self.lease.as_ref().is_none_or(|lease| lease.is_drain_committed)
     }
@@ -123,16 +135,31 @@ impl LeaseKeeper {
     /// `has_plan` says that a credit is about to be spent.
     pub fn get_deadline(&self, voters: &Voters, has_plan: bool) -> Time {
         match &self.lease {
-            None if self.is_draining && !self.registration.is_pending() => Time::MAX,
-            None if !voters.has_relay() => Time::MAX,
-            None => self.registration.get_deadline(),
+            None if self.is_draining && self.needs_recovery_lease => {
+                self.get_registration_time(voters).min(self.recovery_deadline.unwrap_or(Time::ZERO))
+            }
+            None => self.get_registration_time(voters),
             Some(lease) if lease.was_suspended => lease.get_renewal_time(has_plan),
             Some(lease) => lease.get_renewal_time(has_plan).min(lease.fence),
         }
     }
 
+    fn get_registration_time(&self, voters: &Voters) -> Time {
+        let can_register = voters.has_relay() && !self.is_drained();
+        if can_register { self.registration.get_deadline() } else { Time::MAX }
+    }
+
     pub fn run_registration(&mut self, voters: &mut Voters, now: Time) {
-        if self.lease.is_none() && now >= self.get_deadline(voters, false) {
+        // A ledger that runs has closed every recovery of the last lease by this deadline.
+        if self.is_draining
+            && self.needs_recovery_lease
+            && now >= *self.recovery_deadline.get_or_insert(now + MAX_RECOVERY_TIMEOUT)
+        {
+            tracing::warn!(timeout = ?MAX_RECOVERY_TIMEOUT, "the drain obtained no lease; discarding the retained states");
+            self.needs_recovery_lease = false;
+            self.registration.cancel_request();
+        }
+        if self.lease.is_none() && now >= self.get_registration_time(voters) {
             self.registration.send_step(voters, now);
         }
     }
@@ -150,6 +177,7 @@ impl LeaseKeeper {
         let Ok(Effect::Registered { lease, expiry_height }) = receipt.result else { return None };
         let send_time = self.registration.handle_success(id, lease)?;
         tracing::info!(%lease, height = %receipt.height, "registered a lease");
+        (self.needs_recovery_lease, self.recovery_deadline) = (false, None);
         self.lease = Some(Lease {
             id: lease,
             fence: Time::ZERO,
@@ -252,7 +280,8 @@ impl LeaseKeeper {
     }
 
     /// Forgets a lease that has ended on the ledger, and starts to register another.
-    pub fn abandon_lease(&mut self) {
+    pub fn abandon_lease(&mut self, has_retained_states: bool) {
+        self.needs_recovery_lease = has_retained_states;
         self.lease = None;
         self.registration.retry_now();
     }

@@ -25,6 +25,7 @@ pub(in crate::engine) struct Registration {
     nonce: u64,
     /// The ledger's refusal of this program's versions, which no retry changes.
     pub version_error: Option<Error>,
+    pub is_draining: bool,
     /// Identifies this process as the holder of its reverted delegations.
     first_lease: Option<LeaseId>,
 }
@@ -39,6 +40,7 @@ impl Registration {
             retry_at: Time::ZERO,
             nonce,
             version_error: None,
+            is_draining: false,
             first_lease: None,
         }
     }
@@ -54,6 +56,10 @@ impl Registration {
 
     pub fn retry_now(&mut self) {
         self.retry_at = Time::ZERO;
+    }
+
+    pub fn cancel_request(&mut self) {
+        (self.request_id, self.transaction) = (None, None);
     }
 
     pub fn send_step(&mut self, voters: &mut Voters, now: Time) {
@@ -106,6 +112,7 @@ impl Registration {
                 utilization_percent,
                 versions: self.config.versions,
                 first_lease: self.first_lease,
+                is_draining: self.is_draining,
             }),
         };
         self.transaction = Some((transaction.sign(&self.config.key).encoding, now));
@@ -130,7 +137,7 @@ impl Registration {
             {
                 self.version_error = Some(error.clone());
             }
-            (self.request_id, self.transaction) = (None, None);
+            self.cancel_request();
             self.retry_at = now + REFUSAL_BACKOFF;
         }
     }
