@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::Result;
-use leasehold_client::{Error, Transaction};
+use leasehold_client::{Delegation, Error, Transaction};
 use leasehold_cluster::{NodeId, Proxies};
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_UPLOAD_STALL_BLOCKS};
 use leasehold_protocol::{Continuation, EndReason, Height};
@@ -14,34 +14,57 @@ fn place_matches(prefix: &'static str, executor: NodeId) -> MatchOptions {
     MatchOptions { prefix, executor: Some(executor), ..Default::default() }
 }
 
+/// A busy and an idle delegation on the second executor, which must not notice the first one's fault.
+struct Bystanders {
+    busy: Matches,
+    idle: Delegation,
+}
+
+impl Bystanders {
+    async fn start(system: &System) -> Result<Self> {
+        let idle =
+            system.client.delegate("idle").keys(["idle"]).placement(require_executor(EXECUTORS[1]));
+        let (busy, idle) = tokio::join!(
+            Matches::start(&system.client, place_matches("bystander", EXECUTORS[1])),
+            idle.into_future(),
+        );
+        Ok(Self { busy: busy?, idle: idle? })
+    }
+
+    async fn stop_without_reverts(self) -> Result<()> {
+        self.busy.stop_without_reverts().await?;
+        self.idle.apply(Transaction::new().put("idle", "alive")).await?.committed().await?;
+        Ok(())
+    }
+}
+
 /// Injects a fault into the first executor, and keeps what `inject` returns until its matches have
-/// rolled back. The second executor has a busy and an idle delegation, which must not notice.
+/// rolled back.
 async fn check_rollback<T>(
     system: &System,
     inject: impl FnOnce() -> Result<T>,
 ) -> Result<EndReason> {
-    let idle =
-        system.client.delegate("idle").keys(["idle"]).placement(require_executor(EXECUTORS[1]));
-    let (victims, bystanders, idle) = tokio::join!(
+    check_delayed_rollback(system, inject, async |_| Ok(())).await
+}
+
+/// Runs `wait_for_decline` between the return of the records and the wait for the rollback notices.
+async fn check_delayed_rollback<T>(
+    system: &System,
+    inject: impl FnOnce() -> Result<T>,
+    wait_for_decline: impl AsyncFnOnce(&Matches) -> Result<()>,
+) -> Result<EndReason> {
+    let (victims, bystanders) = tokio::try_join!(
         Matches::start(&system.client, place_matches("victim", EXECUTORS[0])),
-        Matches::start(&system.client, place_matches("bystander", EXECUTORS[1])),
-        idle.into_future(),
-    );
-    let victims = victims?;
+        Bystanders::start(system),
+    )?;
     victims.wait_for_progress().await?;
     let (fault_time, _fault) = (Instant::now(), inject()?);
     for game in [&victims.all[0], &victims.all[9]] {
         system.confirm_writable(game.get_counter_key(), fault_time).await?;
     }
-    // An executor that keeps its lease tries a recovery until its upload has stalled for this long.
-    let deadline = system.client.get_height().await? + MAX_UPLOAD_STALL_BLOCKS + 15;
-    let number = victims.all[1].handle.get_number();
-    while system.wait_for_end(number).await?.1.continuation == Continuation::Recoverable {
-        assert!(system.wait_for_blocks(1).await? < deadline, "the recovery was not declined");
-    }
+    wait_for_decline(&victims).await?;
     let victims = victims.stop_after_rollback().await?;
-    bystanders?.stop_without_reverts().await?;
-    idle?.apply(Transaction::new().put("idle", "alive")).await?.committed().await?;
+    bystanders.stop_without_reverts().await?;
     Ok(system.wait_for_end(victims[0].handle.get_number()).await?.1.reason)
 }
 
@@ -119,7 +142,19 @@ fn rolls_back_when_an_executor_renews_but_neither_serves_nor_hands_back() {
                 interceptor.set_policy(Policy::DropCheckpoints);
                 system.isolate_from_clients(EXECUTORS[0])
             };
-            check_rollback(system, stall_executor).await.map(drop)
+            // An executor that keeps its lease tries a recovery until its upload has stalled for
+            // `MAX_UPLOAD_STALL_BLOCKS`.
+            let wait_for_decline = async |victims: &Matches| {
+                let deadline = system.client.get_height().await? + MAX_UPLOAD_STALL_BLOCKS + 15;
+                let number = victims.all[1].handle.get_number();
+                while system.wait_for_end(number).await?.1.continuation == Continuation::Recoverable
+                {
+                    let height = system.wait_for_blocks(1).await?;
+                    assert!(height < deadline, "the recovery was not declined");
+                }
+                Ok(())
+            };
+            check_delayed_rollback(system, stall_executor, wait_for_decline).await.map(drop)
         },
     );
 }
@@ -131,6 +166,7 @@ fn rolls_back_blocked_uploads_within_15_s_of_a_revoke_or_of_the_executors_pause(
         let options = MatchOptions { count: 1, ..place_matches("revoked", EXECUTORS[0]) };
         let revoked = Matches::start(&system.client, options).await?;
         let paused = Matches::start(&system.client, place_matches("paused", EXECUTORS[0])).await?;
+        let bystanders = Bystanders::start(system).await?;
         paused.wait_for_progress().await?;
         interceptor.set_policy(Policy::DropCheckpoints);
         system.wait_for_blocks(40).await?;
@@ -148,7 +184,8 @@ fn rolls_back_blocked_uploads_within_15_s_of_a_revoke_or_of_the_executors_pause(
         let pause_time = Instant::now();
         system.pause_node(EXECUTORS[0])?;
         system.confirm_writable(paused.all[0].get_counter_key(), pause_time).await?;
-        paused.stop_after_rollback().await.map(drop)
+        paused.stop_after_rollback().await?;
+        bystanders.stop_without_reverts().await
     });
 }
 
@@ -281,7 +318,7 @@ fn check_reassignment(match_count: usize) {
         let writes = matches.iter().map(|(key, _)| Box::pin(retry_write(key)));
         let continue_matches = async {
             system.kill_node(EXECUTORS[0])?;
-            let add = async |(key, handle): &(String, leasehold_client::Delegation)| {
+            let add = async |(key, handle): &(String, Delegation)| {
                 handle.apply(Transaction::new().add(key, 1)).await?.committed().await?;
                 assert_eq!(client.read([key]).await?.get_integer(key), Some(2));
                 anyhow::Ok(())
