@@ -296,8 +296,13 @@ impl Node {
     /// Runs the voters' liveness monitors until `end_time`. To change `now` instead pauses them.
     pub fn advance_to(&mut self, end_time: Time) {
         let views: Vec<_> = [self.get_view()].into_iter().chain(self.peers.clone()).collect();
+        self.run_monitors(&views, end_time);
+    }
+
+    /// Runs only the liveness monitors of `views` until `end_time`.
+    pub fn run_monitors(&mut self, views: &[Arc<View>], end_time: Time) {
         while !self.peers.is_empty() && self.now < end_time {
-            for view in &views {
+            for view in views {
                 let output = view.liveness.lock_monitor().handle_timeout(self.now, view);
                 self.probes.extend(output.probes);
                 for receiver in views.iter().filter(|receiver| receiver.node != view.node) {

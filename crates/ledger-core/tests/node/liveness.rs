@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use leasehold_consensus::Event;
 use leasehold_ledger_core::View;
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, ProbeKey, decode_value, encode_value};
 use leasehold_protocol::{
     Body, DelegationNumber, Demand, Height, LeaseId, NodeIndex, PrincipalId, UnreachableRevoke,
@@ -124,15 +125,75 @@ fn expires_a_silent_lease_within_15_s_with_uneven_blocks() {
 
 #[test]
 fn counts_the_time_of_elections_toward_an_expiry() {
-    let (mut node, lease) = start_cluster();
-    let start_time = node.now;
-    while run_slow_block(&mut node, lease, 0) {
-        node.deliver_event(Event::Following { leader: None });
-        run_for(&mut node, 2000);
-        node.win_election();
+    for commit_ms in [0].into_iter().chain((500..=1500).step_by(50)) {
+        let (mut node, lease) = start_cluster();
+        let start_time = node.now;
+        while run_slow_block(&mut node, lease, commit_ms) {
+            node.deliver_event(Event::Following { leader: None });
+            run_for(&mut node, 2000);
+            node.win_election();
+        }
+        let delay = node.now - start_time;
+        let max_delay = TTL + Duration::from_millis(3000 + 2 * commit_ms);
+        assert!((TTL..max_delay).contains(&delay), "{delay:?} with commits of {commit_ms} ms");
     }
-    let delay = node.now - start_time;
-    assert!((TTL..TTL + Duration::from_secs(3)).contains(&delay), "{delay:?}");
+}
+
+#[test]
+fn new_leader_expires_a_silent_lease_after_one_ttl_of_slow_blocks() {
+    for commit_ms in (500..=1500).step_by(50) {
+        let (mut node, lease) = start_cluster();
+        for _ in 0..8 {
+            node.send_renewal(lease);
+            assert!(run_slow_block(&mut node, lease, commit_ms));
+            node.send_request(EXECUTOR, LedgerRequest::Demand(Demand::default()));
+        }
+        node.win_election();
+        let start_time = node.now;
+        while run_slow_block(&mut node, lease, commit_ms) {}
+        let (delay, block_time) = (node.now - start_time, Duration::from_millis(commit_ms + 150));
+        assert!(
+            delay > TTL && delay <= TTL + BLOCK_TIME + 2 * block_time,
+            "{delay:?} with commits of {commit_ms} ms"
+        );
+    }
+}
+
+/// Returns the number of blocks that a silent lease survives, if `delay_commit` runs in each.
+fn count_blocks_to_expiry(delay_commit: impl Fn(&mut Node)) -> usize {
+    let (mut node, lease) = start_cluster();
+    (0..).take_while(|_| run_delayed_block(&mut node, lease, &delay_commit)).count()
+}
+
+#[test]
+fn a_pause_of_all_voters_in_every_block_expires_no_lease_before_its_height() {
+    for pause in [2, 60].map(Duration::from_secs) {
+        let block_count = count_blocks_to_expiry(|node| node.now += pause);
+        assert_eq!(block_count, count_blocks_to_expiry(|_| {}), "pauses of {pause:?}");
+    }
+}
+
+#[test]
+fn a_pause_of_the_leader_in_every_block_expires_no_lease_before_its_height() {
+    let block_count = count_blocks_to_expiry(|node| {
+        node.run_monitors(&node.peers.clone(), node.now + Duration::from_secs(2));
+    });
+    assert_eq!(block_count, count_blocks_to_expiry(|_| {}));
+}
+
+#[test]
+fn counts_the_time_in_which_the_leader_waits_or_executes() {
+    let count_with_waits = count_blocks_to_expiry(|node| run_for(node, 2000));
+    let (mut node, lease) = start_cluster();
+    // While the sequencer executes an open block, its timers are late and the monitors run.
+    let execute_block = |_: &usize| {
+        node.open_block();
+        run_for(&mut node, 2000);
+        run_slow_block(&mut node, lease, 0)
+    };
+    // An execution precedes its block's seal, and a wait follows it.
+    assert_eq!((0..).take_while(execute_block).count() + 1, count_with_waits);
+    assert!(count_with_waits <= 4, "the lease lasted {count_with_waits} blocks");
 }
 
 #[test]
@@ -193,9 +254,10 @@ fn counts_no_pause_or_partition_toward_an_expiry() {
     for (index, outage) in outages.into_iter().enumerate() {
         for has_elections in [false, true] {
             // The clock runs for 400 ms after the start of each partition.
+            let slack_blocks = if index == 0 { 0 } else { 2 };
             let count = count_live_blocks(outage, has_elections);
             assert!(
-                count + 2 >= expected_count,
+                count + slack_blocks >= expected_count,
                 "outage {index}: {count} of {expected_count} blocks"
             );
         }
