@@ -361,3 +361,99 @@ impl UploadSender {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use leasehold_protocol::Height;
+
+    use super::*;
+
+    const CONNECTION: ConnectionId = 1;
+
+    /// Pushes a whole commit of `byte_count` bytes and its confirmation for each of `requests`.
+    fn push_commits(sender: &mut UploadSender, requests: Range<RequestId>, byte_count: usize) {
+        let (encoding, byte_count) = (Bytes::from(vec![0; byte_count]), byte_count as u32);
+        for request in requests {
+            let mut id = TransactionId([0; 32]);
+            id.0[..8].copy_from_slice(&request.to_le_bytes());
+            let header = UploadHeader { id, byte_count, valid_until_height: Height(100) };
+            let commit = Some((CommitRequest { request, is_renewal: false }, encoding.clone()));
+            sender.push_upload((CONNECTION, LeaseId(1)), header, 0..byte_count, commit);
+            let response = LedgerResponse::Received { id: request };
+            sender.push_confirmation(CONNECTION, response, &mut VecDeque::new());
+        }
+    }
+
+    /// Leaves out probes.
+    fn poll_parts(sender: &mut UploadSender, now: Time) -> Vec<Transfer> {
+        let store = UploadStore::default();
+        let transfers =
+            std::iter::from_fn(|| sender.poll_transfer(now, &store, &mut VecDeque::new()));
+        transfers.filter(|transfer| transfer.content.is_some()).collect()
+    }
+
+    /// Answers as a receiver that has all bytes up to the part's end. Returns the completed request.
+    fn answer_part(sender: &mut UploadSender, now: Time, transfer: &Transfer) -> Option<RequestId> {
+        let (_, part, commit) = transfer.content.as_ref().unwrap();
+        sender.handle_answer(now, transfer.sequence, part.get_end_offset(), &mut VecDeque::new());
+        commit.map(|commit| commit.request)
+    }
+
+    /// Answers `transfers` and all that follow. Returns the completed requests.
+    fn deliver_parts(
+        sender: &mut UploadSender,
+        now: Time,
+        transfers: Vec<Transfer>,
+    ) -> Vec<RequestId> {
+        let (mut transfers, mut requests) = (VecDeque::from(transfers), Vec::new());
+        while let Some(transfer) = transfers.pop_front() {
+            requests.extend(answer_part(sender, now, &transfer));
+            transfers.extend(poll_parts(sender, now));
+            assert!(transfers.len() <= MAX_IN_FLIGHT_COUNT, "{} in flight", transfers.len());
+        }
+        requests
+    }
+
+    #[test]
+    fn limits_the_parts_in_flight_and_repeats_only_the_lost_one() {
+        let (mut sender, now) = (UploadSender::default(), Time::ZERO);
+        push_commits(&mut sender, 0..2000, 8);
+        let mut transfers = poll_parts(&mut sender, now);
+        assert_eq!(transfers.len(), MAX_IN_FLIGHT_COUNT);
+        transfers.remove(0);
+        let in_flight_count = MAX_IN_FLIGHT_COUNT as RequestId;
+        let expected = Vec::from_iter((1..in_flight_count).chain([0]).chain(in_flight_count..2000));
+        assert_eq!(deliver_parts(&mut sender, now, transfers), expected);
+        assert_eq!((sender.get_deadline(), sender.in_flight_bytes), (None, 0));
+    }
+
+    #[test]
+    fn bounds_what_it_keeps_for_an_unreachable_leader() {
+        for (byte_count, max_count) in [(MAX_QUEUED_BYTES / 64, 64), (8, MAX_QUEUED_COUNT)] {
+            let (mut sender, mut now) = (UploadSender::default(), Time::ZERO);
+            push_commits(&mut sender, 0..MAX_QUEUED_COUNT as RequestId + 100, byte_count);
+            let transfers = poll_parts(&mut sender, now);
+            assert_eq!(
+                transfers.len(),
+                MAX_IN_FLIGHT_COUNT
+                    .min(MIN_WINDOW_BYTES.div_ceil(byte_count.min(MAX_PART_BYTES as usize)))
+            );
+            for _ in 0..600 {
+                now = sender.get_deadline().unwrap();
+                assert_eq!(poll_parts(&mut sender, now).len(), 0);
+            }
+            let queue = &sender.queues[&CONNECTION];
+            assert_eq!(
+                (queue.uploads.len(), queue.confirmations.len(), sender.in_flight.len()),
+                (max_count, MAX_QUEUED_COUNT, transfers.len())
+            );
+            sender.remove_connection(CONNECTION);
+            assert_eq!((sender.queues.len(), sender.get_deadline()), (0, None));
+
+            deliver_parts(&mut sender, now, transfers);
+            push_commits(&mut sender, 0..2, 8);
+            let transfers = poll_parts(&mut sender, now);
+            assert_eq!(deliver_parts(&mut sender, now, transfers), [0, 1]);
+        }
+    }
+}

@@ -227,6 +227,44 @@ fn sends_the_first_parts_again_that_only_the_previous_leader_has() {
 }
 
 #[test]
+fn continues_after_a_restart_of_the_leader() {
+    let mut route = Route::new();
+    let last_part = route.send_first_parts();
+    route.exchange_messages(STEP, |_| 1);
+    route.leader = Route::new().leader;
+    route.send_part(last_part);
+    route.exchange_messages(BLOCK_TIME, |_| 1);
+    assert_eq!((route.take_confirmations(), route.count_included_commits()), (vec![7; 3], 1));
+}
+
+/// Restarts the follower after the leader has received two commits. Returns the leader's answers.
+fn restart_follower(route: &mut Route) -> Vec<Event> {
+    route.send_commits();
+    for (_, data) in std::mem::take(&mut route.follower.forwarded) {
+        route.leader.deliver_event(Event::Forwarded { from: FOLLOWER, data });
+    }
+    route.follower = Route::new().follower;
+    // Skips the nonces of the two commits.
+    (0..2).for_each(|_| drop(route.follower.sign_commit(route.lease)));
+    let (from, answers) = (route.leader_index, route.leader.forwarded.drain(..));
+    answers.map(|(_, data)| Event::Forwarded { from, data }).collect()
+}
+
+#[test]
+fn continues_after_a_restart_of_the_follower_and_ignores_answers_beyond_its_sequence() {
+    let mut route = Route::new();
+    let stale_answer = restart_follower(&mut route).pop().unwrap();
+    let last_part = route.send_first_parts();
+    route.exchange_messages(STEP, |_| 0);
+    route.follower.deliver_event(stale_answer);
+    assert_eq!(route.follower.forwarded, []);
+    assert_eq!(route.take_confirmations(), [0; 0]);
+    route.send_part(last_part);
+    route.exchange_messages(BLOCK_TIME, |_| 1);
+    assert_eq!((route.take_confirmations(), route.count_included_commits()), (vec![7; 3], 3));
+}
+
+#[test]
 fn continues_an_upload_on_another_voter_only_from_a_copy() {
     for (needs_copies, expected_count) in [(true, 1), (false, 0)] {
         let mut route = Route::new();
