@@ -49,4 +49,7 @@ That review also found that the rule counted repeated outages as slow blocks (`l
 
 ## The final fix
 
-The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained. Its tests are `expires_a_silent_lease_within_15_s_with_blocks_of_up_to_4500_ms` and its neighbours in `ledger-core/tests/node/liveness.rs`, and `sim/tests/expiries.rs`. Blocks above 4.5 s are now an assumption.
+The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained for a silent executor under one leader. Its tests are `expires_a_silent_lease_within_15_s_with_blocks_of_up_to_4500_ms` and its neighbours in `ledger-core/tests/node/liveness.rs`, and `sim/tests/expiries.rs`. Blocks above 4.5 s are now an assumption.
+
+The rest is open: an election allows 2 s per block, an executor that only its clients have lost about 0.8 s, and an owner's revoke counts blocks.
+The expected failure `revokes/slow-blocks-delay-owners-revoke` shows the last: 27.7 s with syncs of 1.5 s, against 6.5 s with syncs of 100 ms. Load can only lengthen its 15 blocks, so its verdict does not depend on it.
