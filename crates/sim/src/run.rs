@@ -64,8 +64,14 @@ pub fn run_simulation(seed: u64, options: &RunOptions) -> RunSummary {
     let mut run = Run::start(Context::new(seed, options.trace, Cluster::draw), &options.faults);
     while run.world.context.checker.get_height() < FAULT_PHASE_BLOCKS {
         // Faults that never let the ledger recover would make the run endless.
-        if run.sample_time - Time::ZERO < Duration::from_secs(60 + run.sampled_height.0 * 2) {
-            run.faults.start_due_fault(&mut run.world);
+        if run.sample_time - Time::ZERO < Duration::from_secs(60 + run.sampled_height.0 * 2)
+            && run.faults.wait_for_due_fault(&mut run.world)
+        {
+            // An executor can renew its lease between the end of one fault and the start of this one.
+            if run.world.context.now > run.sample_time {
+                run.check_deadlines();
+            }
+            run.faults.start_fault(&mut run.world);
         }
         run.take_step();
         let elapsed = run.sample_time - Time::ZERO;

@@ -94,9 +94,10 @@ impl Faults {
         }
     }
 
-    pub fn start_due_fault(&mut self, world: &mut World) {
+    /// Returns false if no fault is due. Otherwise it may run `world` until just after the next seal.
+    pub fn wait_for_due_fault(&self, world: &mut World) -> bool {
         if world.context.now < self.next_time {
-            return;
+            return false;
         }
         if world.context.rng.random() {
             // Most protocol steps happen in the milliseconds after a seal.
@@ -107,6 +108,10 @@ impl Faults {
             let delay = world.context.draw_duration(0..max_us);
             world.run_for(delay);
         }
+        true
+    }
+
+    pub fn start_fault(&mut self, world: &mut World) {
         let context = &mut world.context;
         let max_interval_us = self.mean_interval.as_micros() as u64 * 2;
         self.next_time = context.now + context.draw_duration(0..max_interval_us);
