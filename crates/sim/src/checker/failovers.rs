@@ -14,6 +14,8 @@ use crate::cluster::{ProcessIndex, parse_executor_name};
 
 /// A fault that ended this long before a group change can still have caused it.
 const FAULT_EFFECT_DURATION: Duration = Duration::from_secs(6);
+/// A link is unblocked up to one step after its fault's `end_time`, and its held messages arrive later.
+const PARTITION_EFFECT_DURATION: Duration = Duration::from_millis(500);
 
 /// One injected fault, with the executors that it targets.
 pub struct ExecutorFault {
@@ -75,6 +77,26 @@ impl FailoverHistory {
             !matches!(self.request_times.get(&(standby, group, number)), Some(&(time, GroupAction::Promote)) if time < now),
             "P6: executor {standby} acknowledges stream {number} of group {group} after its `Promote`"
         );
+    }
+
+    /// Whether `standby` requested its promotion in `group` while a fault of `primary` blocked a link
+    /// between the two.
+    pub(super) fn is_promoted_during_partition(
+        &self,
+        group: &GroupInfo,
+        [primary, standby]: [ProcessIndex; 2],
+    ) -> bool {
+        let Some(&(request_time, GroupAction::Promote)) =
+            self.request_times.get(&(standby, group.id, group.epoch))
+        else {
+            return false;
+        };
+        self.faults.iter().any(|fault| {
+            (fault.start_time..=fault.end_time + PARTITION_EFFECT_DURATION).contains(&request_time)
+                && fault.executors.contains(&primary)
+                && (fault.blocked_links.contains(&[primary, standby])
+                    || fault.blocked_links.contains(&[standby, primary]))
+        })
     }
 
     /// `info` has just reverted, at its lease's expiry or its revoke's deadline. If its executor removed a healthy partner,

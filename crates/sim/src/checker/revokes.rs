@@ -186,9 +186,15 @@ impl Checker {
             }) {
                 return self.failovers.check_partner_removal(info);
             }
+            let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
+            let is_primary_partitioned = info.assignment.lease == lease
+                && (revoked.group.as_ref()).is_some_and(|group| {
+                    self.failovers.is_promoted_during_partition(group, executors)
+                });
             assert!(
                 has_failed(standby, lease)
-                    && has_failed(&revoked.executor, revoked.assignment.lease),
+                    && (is_primary_partitioned
+                        || has_failed(&revoked.executor, revoked.assignment.lease)),
                 "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
                 revoked.executor
             );
