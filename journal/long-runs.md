@@ -18,3 +18,17 @@ All ran on one 32-core machine beside other work, at load averages of 10 to 130.
 | `scripts/test-full-size`, except `utilization` | `74aae873` | All 3 pass |
 | Its 4 `utilization` tests, which need idle cores | `74aae873`, `b4c64390` | All fail at a load average near 30. Near 12, two pass, one passes one of two runs, and one fails both ([bug 287](bugs/bug-287-admitted-matches-miss-ticks.md)). |
 | The README's demo in a fresh clone | `b4c64390` | Pass |
+
+## Recovery, the connected clock, withdrawn revokes, resumable uploads and program replacement together
+
+| Simulator | Commit | Result |
+|---|---|---|
+| 3,850 seeds from 5000000 | `838fd3e8` | 2 fail, and both are [open](open-work.md): 5003546 (P6) and 5001154 (P5) |
+| 24 seeds from 1, with `ledger_kill`, `ledger_power` and `executor_kill` | `838fd3e8` | Pass. Bug 311 stays open. |
+| 700 seeds from 5004000 | `838fd3e8` with the two corrected checks below | Pass |
+| 300 seeds from 5200000, with `executor_outage`, `cut_from_clients`, `client_outage`, `out_of_memory`, `executor_slow_link`, `executor_kill` and `false_suspicion` | The same | Pass |
+| Seed 3073 | `a23f796c` | A program never switches after a withdrawn revoke. It passes with `f73fbc9c` applied. |
+| Seed 3328 | `a23f796c` | A false alarm of P6: a partition of the primary caused a promotion, and the promoted standby was killed 0.3 s later. The check now counts that partition. |
+| Seed 229, with `executor_outage` | `838fd3e8` | A false alarm of P4: the executor renewed its lease in the 21 ms between two cuts, which no sample covered. One now precedes each delayed fault. |
+
+The injected bugs were not run against the corrected checks.
