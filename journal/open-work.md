@@ -4,7 +4,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 ## Defects and limits
 
-- A primary's fault alone can revert a revoked delegation that has a healthy standby (P6): seed 5003546 of `838fd3e8`, which has no case yet. Its large packets to the voters are lost, and its renewals pass.
+- Bug 321: a primary's fault alone can revert a revoked delegation that has a healthy standby (P6): seed 5003546 of `838fd3e8`. Six variants on real processes, with two executors and four matches, did not show it. Its large packets to the voters are lost, and its renewals pass.
   Its echoes block each new route (the first [lead](#leads)), so it gets no credit and sends no final checkpoint. Only a commit that is uploading slowly starts a handover (`list_slow_revoked`), so the owner's revoke reaches its deadline.
   Echoes could start small packets, or a revoked delegation without a credit could hand over, unless the ledger is overloaded.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
