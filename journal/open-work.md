@@ -57,6 +57,7 @@ Steps 1 to 6 must land together, since there is to be one storage path. Commit `
 
 Read or seen once, without a case.
 
+- `leases/slowdown-with-deep-queue-costs-lease` (bug 245) failed its one run on `31e8d11f`, beside other cases. All 8 matches were recovered and nothing rolled back, but the last transactions got `overloaded`, after a wait of 202 s.
 - If an executor's large packets are lost while it suspects a standby, its echo blocks each new route to the ledger and starts no small packets, so even small checkpoints stall ([uploads](resumable-uploads.md#what-remains)).
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - An executor revoked a delegation 0.5 s after its writer had reopened a channel (P5): seed 5001154 of `838fd3e8`. After a cut of 8 s the client withholds its first ping until the link is served (`withholds_ping`).
