@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Write, stderr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -30,6 +30,14 @@ pub struct InitArguments {
     rotate_authority: bool,
 }
 
+/// Sorts on the file system of `directory`, since the temporary directory may be in memory.
+fn check_import_file(path: &Path, directory: &Path) -> std::io::Result<()> {
+    let directory = std::path::absolute(directory)?;
+    let existing_directory = directory.ancestors().find(|path| path.is_dir()).unwrap_or(&directory);
+    let scratch = tempfile::tempfile_in(existing_directory)?;
+    leasehold_ledger_state::check_import(&mut File::open(path)?, scratch)
+}
+
 pub fn run_init(arguments: InitArguments) -> Result<()> {
     let DeploymentArguments { hosts_path, directory } = &arguments.deployment;
     let hosts = HostList::load(hosts_path)?;
@@ -37,7 +45,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
         && !has_deployment(directory)
     {
         // Otherwise the chain would be fixed to a file with which no node can start.
-        (File::open(path).and_then(leasehold_ledger_state::check_import))
+        check_import_file(path, directory)
             .with_context(|| format!("cannot import {}", path.display()))?;
     }
     if let Some(zone) = hosts.find_majority_zone() {

@@ -42,6 +42,12 @@ impl From<ByteMap> for RecordMap {
     }
 }
 
+impl From<LayeredMap> for RecordMap {
+    fn from(records: LayeredMap) -> Self {
+        Self { records }
+    }
+}
+
 impl RecordMap {
     pub fn seal_changes(&mut self, height: Height) {
         self.records.seal_changes(height);
@@ -122,7 +128,7 @@ fn measure_entry(key: &[u8], entry: &[u8]) -> Charge {
         .map_or((None, 0), |(_, payer, value)| (payer, count_record_bytes(key, Some(value))))
 }
 
-fn count_record_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
+pub fn count_record_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
     value.map_or(0, |value| (key.len() + value.len()) as u64 + RECORD_OVERHEAD_BYTES)
 }
 

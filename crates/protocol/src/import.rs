@@ -35,28 +35,60 @@ impl<W: Write> ImportWriter<W> {
     }
 }
 
+pub struct ImportReader<R: BufRead> {
+    input: R,
+    key: Vec<u8>,
+    value: Vec<u8>,
+    record_count: u64,
+}
+
+impl<R: BufRead> ImportReader<R> {
+    pub fn new(mut input: R) -> io::Result<Self> {
+        let mut magic = [0; MAGIC.len()];
+        match input.read_exact(&mut magic) {
+            Ok(()) if magic == MAGIC => {}
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
+            _ => return Err(to_io_error("the file is not a version 1 Leasehold import file")),
+        }
+        Ok(Self { input, key: Vec::new(), value: Vec::new(), record_count: 0 })
+    }
+
+    /// Returns the next key and its value, or `None` at the end of the input.
+    pub fn read_record(&mut self) -> io::Result<Option<(&str, &[u8])>> {
+        if self.input.fill_buf()?.is_empty() {
+            return Ok(None);
+        }
+        self.record_count += 1;
+        let record_count = self.record_count;
+        let key =
+            read_record(&mut self.input, &mut self.key, &mut self.value).map_err(|error| {
+                let message = match error.kind() {
+                    io::ErrorKind::UnexpectedEof => format!("record {record_count} is truncated"),
+                    _ => format!("record {record_count} is invalid: {error}"),
+                };
+                io::Error::new(error.kind(), message)
+            })?;
+        Ok(Some((key, &self.value)))
+    }
+
+    /// Returns the key and the value of the last `read_record`.
+    pub fn get_record(&self) -> (&[u8], &[u8]) {
+        (&self.key, &self.value)
+    }
+
+    pub fn get_input(&self) -> &R {
+        &self.input
+    }
+}
+
 /// Calls `visit` with each key and value of `input`.
 pub fn read_records(
-    mut input: impl BufRead,
+    input: impl BufRead,
     mut visit: impl FnMut(&str, &[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut magic = [0; MAGIC.len()];
-    match input.read_exact(&mut magic) {
-        Ok(()) if magic == MAGIC => {}
-        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => return Err(error),
-        _ => return Err(to_io_error("the file is not a version 1 Leasehold import file")),
-    }
-    let (mut key, mut value, mut record_count) = (Vec::new(), Vec::new(), 0u64);
-    while !input.fill_buf()?.is_empty() {
-        record_count += 1;
-        let key = read_record(&mut input, &mut key, &mut value).map_err(|error| {
-            let message = match error.kind() {
-                io::ErrorKind::UnexpectedEof => format!("record {record_count} is truncated"),
-                _ => format!("record {record_count} is invalid: {error}"),
-            };
-            io::Error::new(error.kind(), message)
-        })?;
-        visit(key, &value)?;
+    let mut reader = ImportReader::new(input)?;
+    while let Some((key, value)) = reader.read_record()? {
+        visit(key, value)?;
     }
     Ok(())
 }
