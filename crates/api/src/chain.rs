@@ -7,7 +7,7 @@ use leasehold_protocol::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Base64;
+use crate::{ArchiveStatus, Base64};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -27,6 +27,9 @@ pub struct Status {
     /// From the node's configuration. Only `/v1/status` has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
+    /// Only an archive has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -35,6 +38,8 @@ pub struct VotersResponse {
     pub voters: Vec<Voter>,
     /// The read replicas in this node's configuration, by index.
     pub replicas: Vec<Voter>,
+    /// The archives in this node's configuration, by index.
+    pub archives: Vec<Voter>,
 }
 
 /// What one voter told the node that was asked, at most a second ago.
@@ -141,6 +146,7 @@ impl From<&NodeStatus> for Status {
             state_hash: status.state_hash.to_string(),
             agreement: status.agreement,
             zone: None,
+            archive: status.archive.map(ArchiveStatus::from),
             divergence_count: status.divergence_count,
         }
     }

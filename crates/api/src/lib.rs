@@ -6,6 +6,7 @@
 mod activity;
 mod base64_bytes;
 mod chain;
+mod change;
 mod delegation;
 mod error;
 mod quota;
@@ -15,6 +16,7 @@ mod transaction;
 pub use activity::*;
 pub use base64_bytes::*;
 pub use chain::*;
+pub use change::*;
 pub use delegation::*;
 pub use error::*;
 pub use quota::*;

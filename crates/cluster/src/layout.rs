@@ -100,6 +100,7 @@ impl<'a> Layout<'a> {
                 ca: self.options.use_tls.then(|| "tls/ca.pem".into()),
                 voters: addresses[..VOTER_COUNT].to_vec(),
                 replicas: addresses[VOTER_COUNT..].to_vec(),
+                archives: Vec::new(),
                 http: ledgers().map(|node| self.get_url(node)).collect(),
             };
             save_toml(&get_profile_path(&self.options.directory, name), &profile)?;
@@ -130,6 +131,12 @@ impl<'a> Layout<'a> {
             peers: self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Peer)?,
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             replicas: replicas.map(|(index, address)| ReplicaAddress { index, address }).collect(),
+            archives: Vec::new(),
+            history_retention: None,
+            max_history_bytes: None,
+            block_retention: None,
+            max_block_bytes: None,
+            max_unarchived_log_bytes: None,
             snapshot_interval_bytes: self.options.snapshot_interval_bytes,
             tls: self.issue_certificate(id, NodeIdentity::Ledger(index as NodeIndex))?,
             limits: LIMITS,

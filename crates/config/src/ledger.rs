@@ -3,9 +3,10 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
-use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::limits::{FIRST_ARCHIVE_INDEX, VOTER_COUNT};
 use leasehold_protocol::{ChainId, NodeIndex};
 use serde::{Deserialize, Serialize};
 
@@ -13,14 +14,15 @@ use crate::checks::{
     check_address, check_addresses, check_limits, check_listen_address, check_name, check_voters,
     resolve_path, resolve_tls_paths, trim_label,
 };
-use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml};
+use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml, optional_duration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerConfig {
     pub version: u32,
     pub name: String,
-    /// Below `VOTER_COUNT` for a voter. Any greater index is a read replica.
+    /// Below `VOTER_COUNT` for a voter. Any greater index is a read replica, and one from
+    /// `FIRST_ARCHIVE_INDEX` on is also an archive.
     pub index: NodeIndex,
     /// A failure domain above the host.
     pub zone: Option<String>,
@@ -41,6 +43,21 @@ pub struct LedgerConfig {
     /// The read replicas whose status the HTTP API reports.
     #[serde(default)]
     pub replicas: Vec<ReplicaAddress>,
+    /// All archives. An archive copies from the others, and a voter keeps its log for them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ReplicaAddress>,
+    /// For how long an archive keeps changes. The default is 7 days.
+    #[serde(default, with = "optional_duration")]
+    pub history_retention: Option<Duration>,
+    /// The limit on those changes. Their index by key takes as much again. The default is 1 TiB.
+    pub max_history_bytes: Option<u64>,
+    /// For how long an archive keeps blocks and snapshots. The default is 6 hours, and 0 keeps none.
+    #[serde(default, with = "optional_duration")]
+    pub block_retention: Option<Duration>,
+    /// The limit on those blocks and snapshots. The default is 256 GiB.
+    pub max_block_bytes: Option<u64>,
+    /// The size up to which a voter's log grows while an archive lacks it. The default is 16 GiB.
+    pub max_unarchived_log_bytes: Option<u64>,
     /// The least growth of the log between two snapshots. The default is 256 MiB.
     pub snapshot_interval_bytes: Option<u64>,
     pub tls: Option<TlsFiles>,
@@ -81,6 +98,7 @@ impl LedgerConfig {
         for (index, replica) in self.replicas.iter().enumerate() {
             check_address(&format!("replicas[{index}].address"), &replica.address)?;
         }
+        self.validate_archives()?;
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }
@@ -88,6 +106,33 @@ impl LedgerConfig {
             return Err(InvalidKey::new("start_marker_dir", "it must be outside `data_dir`"));
         }
         Ok(())
+    }
+
+    fn validate_archives(&self) -> Result<(), InvalidKey> {
+        for (position, archive) in self.archives.iter().enumerate() {
+            check_address(&format!("archives[{position}].address"), &archive.address)?;
+            let is_repeated =
+                self.archives[..position].iter().any(|other| other.index == archive.index);
+            if archive.index < FIRST_ARCHIVE_INDEX || is_repeated {
+                let message = format!("it must be unique, and at least {FIRST_ARCHIVE_INDEX}");
+                return Err(InvalidKey::new(format!("archives[{position}].index"), message));
+            }
+        }
+        if self.is_archive() && self.archives.iter().all(|archive| archive.index != self.index) {
+            let message = format!("index {} is an archive's, so it must be listed", self.index);
+            return Err(InvalidKey::new("archives", message));
+        }
+        if self.history_retention.is_some_and(|retention| retention.is_zero()) {
+            return Err(InvalidKey::new("history_retention", "it must not be 0"));
+        }
+        if self.max_history_bytes == Some(0) {
+            return Err(InvalidKey::new("max_history_bytes", "it must not be 0"));
+        }
+        Ok(())
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.index >= FIRST_ARCHIVE_INDEX
     }
 
     pub fn is_replica(&self) -> bool {
@@ -120,7 +165,8 @@ impl LedgerConfig {
     }
 
     fn bind_public_listener(&self, address: SocketAddr) -> io::Result<Listener> {
-        let replica = self.replicas.iter().find(|replica| replica.index == self.index);
+        let replica =
+            self.replicas.iter().chain(&self.archives).find(|replica| replica.index == self.index);
         let own_address = self.voters.get(usize::from(self.index));
         let own_address = own_address.or(replica.map(|replica| &replica.address));
         let load_tls = |tls: &TlsFiles| tls.load_server_config(own_address.map(String::as_str));

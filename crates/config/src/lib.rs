@@ -9,6 +9,7 @@ mod keys;
 mod last_principals;
 mod ledger;
 mod loader;
+pub mod optional_duration;
 mod profile;
 mod writer;
 

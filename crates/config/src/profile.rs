@@ -23,7 +23,10 @@ pub struct Profile {
     pub voters: Vec<String>,
     #[serde(default)]
     pub replicas: Vec<String>,
-    /// The base URL of each ledger node's HTTP API: the voters, then the replicas.
+    /// The client address of each archive.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
+    /// The base URL of each ledger node's HTTP API: the voters, the replicas, then the archives.
     #[serde(default)]
     pub http: Vec<String>,
 }
@@ -38,6 +41,7 @@ impl Profile {
             }
             profile.key.iter_mut().chain(&mut profile.ca).for_each(|file| resolve_path(path, file));
             check_voters("voters", &profile.voters)?;
+            check_addresses("archives", &profile.archives)?;
             check_addresses("replicas", &profile.replicas)
         })
     }

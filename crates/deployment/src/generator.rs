@@ -57,6 +57,12 @@ impl Generator<'_> {
             peers: self.list_voters(network.peer_port),
             voters: self.list_voters(network.client_port),
             replicas: self.list_replicas().collect(),
+            archives: Vec::new(),
+            history_retention: None,
+            max_history_bytes: None,
+            block_retention: None,
+            max_block_bytes: None,
+            max_unarchived_log_bytes: None,
             snapshot_interval_bytes: None,
             tls: Some(self.write_tls_files(
                 NodeIdentity::Ledger(ledger.index),
@@ -135,6 +141,7 @@ impl Generator<'_> {
                 ca: Some(write_authorities(&directory, self.client_ca_pem)?),
                 voters: self.list_voters(network.client_port),
                 replicas: self.list_replicas().map(|replica| replica.address).collect(),
+                archives: Vec::new(),
                 http: (hosts.list_ledgers())
                     .map(|node| format!("https://{}", join_address(node.host, network.http_port)))
                     .collect(),

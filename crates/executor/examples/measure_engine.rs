@@ -72,6 +72,7 @@ impl Harness {
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
                     lagging_voters: Vec::new(),
+                    archive: None,
                     name,
                     index: 0,
                     role,

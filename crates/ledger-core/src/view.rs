@@ -197,8 +197,9 @@ impl View {
             state_hash: self.state.get_hash(),
             agreement: self.agreement,
             divergence_count: self.divergence_count,
-            // Only consensus knows them, so the session's driver adds them.
+            // The session's driver adds these.
             lagging_voters: Vec::new(),
+            archive: None,
         }
     }
 

@@ -89,6 +89,7 @@ impl State {
                 check_limit("the echo's size in bytes", bytes.len(), ECHO_BYTES)?;
                 Answer::Echo(bytes.clone())
             }
+            Query::History(_) => return Err(leasehold_protocol::create_no_archive_error(&[])),
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })
     }

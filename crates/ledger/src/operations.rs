@@ -53,6 +53,9 @@ pub(crate) async fn run_operation(
         NodeOperation::TransferLeadership(target) => {
             transfer_leadership(node, target).await.map_err(refuse)?;
         }
+        NodeOperation::BackupAtHeight(_) => {
+            return Err(refuse(leasehold_protocol::create_no_archive_error(&[])));
+        }
         NodeOperation::Backup => {
             transport.set_write_timeout(BACKUP_WRITE_TIMEOUT);
             let mut chunks = serialize_state(state);

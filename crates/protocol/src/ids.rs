@@ -264,8 +264,11 @@ impl FromStr for Version {
     }
 }
 
-/// The voters have the first indexes, and the replicas the rest.
+/// The voters have the first indexes, and the replicas and then the archives the rest.
 pub fn format_ledger_name(index: usize) -> String {
+    if let Some(archive_index) = index.checked_sub(crate::limits::FIRST_ARCHIVE_INDEX.into()) {
+        return format!("archive-{}", archive_index + 1);
+    }
     match index.checked_sub(crate::limits::VOTER_COUNT) {
         None => format!("ledger-{}", index + 1),
         Some(replica_index) => format!("replica-{}", replica_index + 1),

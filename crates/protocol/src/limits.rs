@@ -5,6 +5,8 @@ use std::time::Duration;
 /// The least time between the sealing of two blocks.
 pub const BLOCK_TIME: Duration = Duration::from_millis(400);
 pub const VOTER_COUNT: usize = 5;
+/// The node index of `archive-1`. The read replicas have those between the voters and this one.
+pub const FIRST_ARCHIVE_INDEX: crate::NodeIndex = 1000;
 /// The keys and delegation numbers that one write pays for.
 pub const ITEMS_PER_WRITE: u32 = 64;
 /// Bounds the delegations that one write can start, and thereby the work of a block.

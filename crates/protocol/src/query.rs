@@ -76,6 +76,8 @@ pub enum Query {
     /// `Delegations` with one element, without its keys: the one that locks this key, or that a
     /// write of it would abandon. The latter is withheld with a private record.
     DelegationByKey(String),
+    /// `History`, from an archive. It shows no private record, whoever reads it.
+    History(crate::HistoryQuery),
 }
 
 impl Query {
@@ -132,6 +134,7 @@ pub enum Answer {
     ModelPart(bytes::Bytes),
     #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
     Versions(crate::VersionReport),
+    History(crate::ChangePage),
 }
 
 /// Records at one height. Both fields have one element per key.
@@ -233,4 +236,6 @@ pub struct NodeStatus {
     /// The voters whose synced logs this node knows to be behind. Their heights can be current
     /// nevertheless. A leader knows this of all voters, and a follower of itself.
     pub lagging_voters: Vec<NodeIndex>,
+    /// Only an archive has it.
+    pub archive: Option<crate::ArchiveStatus>,
 }

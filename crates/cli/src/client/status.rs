@@ -345,6 +345,7 @@ mod tests {
             agreement: Agreement::Agreed,
             divergence_count: 0,
             zone: None,
+            archive: None,
         };
         let statuses = [0, 1, 2, 3, 4].map(|index| Some(create_status(index)));
         let list_safety = |lagging_voters: &[NodeIndex]| {

@@ -329,6 +329,7 @@ impl Fixture {
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
                     lagging_voters: Vec::new(),
+                    archive: None,
                 };
                 LedgerResponse::Status { id, status }
             }

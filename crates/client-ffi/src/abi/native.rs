@@ -69,6 +69,7 @@ fn read_profile(options: &mut Arguments) -> Result<Profile> {
         ca: options.take::<Option<String>>("ca")?.map(Into::into),
         voters: options.take("voters")?,
         replicas: options.take_or("replicas", Vec::new())?,
+        archives: Vec::new(),
         http: Vec::new(),
     })
 }

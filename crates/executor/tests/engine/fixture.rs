@@ -365,6 +365,7 @@ impl Fixture {
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
                     lagging_voters: Vec::new(),
+                    archive: None,
                     name: node.to_string(),
                     index: node,
                     role: if node == self.leader { NodeRole::Leader } else { NodeRole::Follower },

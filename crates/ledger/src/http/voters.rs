@@ -53,8 +53,8 @@ pub(super) async fn list_voters(
     let refresh = tokio::spawn(async move {
         let chain_id = server.node.get_chain_id();
         let config = server.node.get_config();
-        let replicas =
-            config.replicas.iter().map(|replica| (replica.index, replica.address.as_str()));
+        let replicas = (config.replicas.iter().chain(&config.archives))
+            .map(|replica| (replica.index, replica.address.as_str()));
         let nodes = (0..).zip(config.voters.iter().map(String::as_str)).chain(replicas);
         let connect = |(index, address)| connect_to_voter(&connector, index, address, chain_id);
         let connections = join_all(nodes.clone().map(connect)).await;
@@ -62,7 +62,8 @@ pub(super) async fn list_voters(
         let start_time = Instant::now();
         let query = |((index, address), connection)| query_voter(index, address, connection);
         let mut voters = join_all(nodes.zip(connections).map(query)).await;
-        let response = VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters };
+        let archives = voters.split_off(VOTER_COUNT + config.replicas.len());
+        let response = VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters, archives };
         server.respond_with(&cache.insert((start_time, response)).1)
     });
     refresh.await.expect("the task does not panic")

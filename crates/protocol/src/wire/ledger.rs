@@ -158,6 +158,8 @@ pub enum NodeOperation {
     TransferLeadership(Option<NodeIndex>),
     /// Sends the serialized state in `BackupChunk`s. It has every block that had committed.
     Backup,
+    /// As `Backup`, from an archive, with the state at this height.
+    BackupAtHeight(Height),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
