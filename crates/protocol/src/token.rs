@@ -12,8 +12,8 @@ use crate::{
     SigningKey, SlotIndex, check_limit,
 };
 
-const TOKEN_VERSION: u8 = 4;
-/// Later versions only add variants and `Scope::may_report`, so a live match's tokens stay valid across an upgrade.
+const TOKEN_VERSION: u8 = 5;
+/// Later versions only add variants and final fields, so a live match's tokens stay valid across an upgrade.
 const MIN_TOKEN_VERSION: u8 = 2;
 
 /// Unless its scope limits that, a token allows reading all records of its delegation.
@@ -81,9 +81,10 @@ impl Token {
         check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
         match split_signature(encoding)?.0 {
             [TOKEN_VERSION, fields @ ..] => decode_value(fields),
-            // `may_report` is a writer token's last byte. Holders of earlier versions could not report.
-            [MIN_TOKEN_VERSION..TOKEN_VERSION, fields @ ..] => {
-                decode_value(&[fields, &[0]].concat()).or_else(|_| decode_value(fields))
+            // A writer's token ends with `may_report` from version 4 on, and then with `may_send`.
+            [version @ MIN_TOKEN_VERSION..TOKEN_VERSION, fields @ ..] => {
+                let defaults = &[0; 2][usize::from(*version == 4)..];
+                decode_value(&[fields, defaults].concat()).or_else(|_| decode_value(fields))
             }
             _ => Err(Error::Malformed(format!(
                 "the token does not have format version {MIN_TOKEN_VERSION} to {TOKEN_VERSION}; issue a \

@@ -366,6 +366,7 @@ fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
         transactions_per_s: 1,
         bytes_per_s: 1,
         may_report: true,
+        may_send: false,
     };
     let writer = |origin| Access::Writer { origin, slot: 1, scope: scope.clone() };
     let scope = Scope { may_report: false, ..scope.clone() };

@@ -35,6 +35,8 @@ pub struct Scope {
     pub bytes_per_s: u32,
     /// Allows the report of an unreachable executor, which can start an automatic revoke.
     pub may_report: bool,
+    /// Allows messages, which count toward the rates as transactions do.
+    pub may_send: bool,
 }
 
 impl Scope {

@@ -23,6 +23,8 @@ pub struct TokenOptions {
     pub may_finish: bool,
     /// Allows calls of the delegation's program, whatever the program then writes.
     pub may_call: bool,
+    /// Allows messages to any slot and to the observers. They count toward the rates.
+    pub may_send: bool,
     /// The total size to which the holder may grow the records that it may `put`.
     pub max_bytes: u32,
     pub transactions_per_s: u32,
@@ -41,6 +43,7 @@ impl Default for TokenOptions {
             is_filter_only: false,
             may_finish: false,
             may_call: false,
+            may_send: false,
             max_bytes: 16 * 1024,
             // About twice the input rate of the fastest games, which tick at 128 Hz.
             transactions_per_s: 250,
@@ -63,7 +66,8 @@ impl TokenOptions {
     /// The keys need not be in the delegation yet.
     pub fn to_scope(&self) -> Result<Scope, Error> {
         let rules = merge_rules(self.expand_operations()?.into_iter().chain(self.rules.clone()));
-        if rules.is_empty() && self.readable.is_none() && !self.may_finish && !self.may_call {
+        let Self { may_finish, may_call, may_send, .. } = *self;
+        if rules.is_empty() && self.readable.is_none() && !(may_finish || may_call || may_send) {
             return Err(Error::Invalid(
                 "a token allows only what it lists, and this one lists nothing: pass `rules`, or \
                  `keys` with `operations`, such as the player's key with the operation patch"
@@ -71,7 +75,7 @@ impl TokenOptions {
             ));
         }
         rules.iter().try_for_each(check_rule)?;
-        let Self { may_finish, may_call, max_bytes, transactions_per_s, bytes_per_s, .. } = *self;
+        let Self { max_bytes, transactions_per_s, bytes_per_s, .. } = *self;
         if transactions_per_s == 0 || bytes_per_s == 0 {
             return Err(Error::Invalid(format!(
                 "a token's rates must not be 0, but are {transactions_per_s} transactions and \
@@ -90,6 +94,7 @@ impl TokenOptions {
             transactions_per_s,
             bytes_per_s,
             may_report: true,
+            may_send,
         };
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;
