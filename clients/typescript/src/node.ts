@@ -49,7 +49,9 @@ interface Profile {
 function parseProfile(text: string): Profile {
   const { version, chain_id: chainId, http, key, ca, ...others } = parse(text);
   if (version !== PROFILE_VERSION) throw new Error(`expected version = ${String(PROFILE_VERSION)}`);
-  const unknownKey = Object.keys(others).find((name) => !["voters", "replicas"].includes(name));
+  const unknownKey = Object.keys(others).find(
+    (name) => !["voters", "replicas", "archives"].includes(name),
+  );
   if (unknownKey !== undefined) throw new Error(`the key "${unknownKey}" is unknown`);
   if (!isText(chainId)) throw new Error("expected chain_id, as text");
   if (!isTextList(http) || http.length === 0)

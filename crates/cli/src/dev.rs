@@ -34,6 +34,12 @@ pub struct DevArguments {
     /// Ledger nodes that serve reads and do not vote.
     #[arg(long = "replicas", value_name = "N", default_value_t = 0)]
     replica_count: usize,
+    /// Replicas that also keep the history of changes, for `changes`, `history` and `sink`.
+    #[arg(long = "archives", value_name = "N", default_value_t = 0)]
+    archive_count: usize,
+    /// For how long the archives keep changes [default: 7d]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    history_retention: Option<Duration>,
     /// The nodes use the ports after this one [default: 7100, or any free range].
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
@@ -55,6 +61,8 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         regions: arguments.regions,
         zones: arguments.zones,
         replica_count: arguments.replica_count,
+        archive_count: arguments.archive_count,
+        history_retention: arguments.history_retention,
         base_port: arguments.base_port.map_or(default_port, BasePort::Exact),
         use_tls: arguments.use_tls,
         ..ClusterOptions::new(std::env::current_exe()?, arguments.directory)

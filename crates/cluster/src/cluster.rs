@@ -1,4 +1,4 @@
-//! A local cluster: five voters, replicas and executors, each in its own process on loopback.
+//! A local cluster: five voters, replicas, archives and executors, each in its own process on loopback.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -19,7 +19,8 @@ use crate::process::NodeProcess;
 use crate::proxy::ProxyNetwork;
 use crate::runtime::BackgroundRuntime;
 use crate::{
-    ClusterOptions, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT, NodeId, NodeInfo, ResourceUsage,
+    ClusterOptions, MAX_ARCHIVE_COUNT, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT, NodeId, NodeInfo,
+    ResourceUsage,
 };
 
 /// Every method blocks, and several threads may call them at once. Dropping kills all nodes.
@@ -54,11 +55,15 @@ impl Cluster {
     }
 
     fn prepare(mut options: ClusterOptions) -> Result<Self> {
-        let ClusterOptions { executor_count, replica_count, .. } = options;
+        let ClusterOptions { executor_count, replica_count, archive_count, .. } = options;
         ensure!(
             executor_count <= MAX_EXECUTOR_COUNT && replica_count <= MAX_REPLICA_COUNT,
             "{executor_count} executors and {replica_count} replicas exceed the limits of \
              {MAX_EXECUTOR_COUNT} and {MAX_REPLICA_COUNT}"
+        );
+        ensure!(
+            archive_count <= MAX_ARCHIVE_COUNT,
+            "{archive_count} archives exceed the limit of {MAX_ARCHIVE_COUNT}"
         );
         ensure!(
             options.executor_host_count <= 1 || !options.proxies.client_to_executor,
@@ -139,14 +144,18 @@ impl Cluster {
         layout::get_profile_path(&self.options.directory, principal)
     }
 
-    /// Returns the voters, the replicas, then the executors.
+    /// Returns the voters, the replicas, the archives, then the executors.
     pub fn list_nodes(&self) -> &[NodeInfo] {
         &self.nodes
     }
 
-    /// Returns the voters, then the replicas.
+    /// Returns the voters, the replicas, then the archives.
     pub fn list_ledgers(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.options.get_ledger_count()).map(NodeId::Ledger)
+        self.options.list_ledgers()
+    }
+
+    pub fn list_archives(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.options.archive_count).map(NodeId::Archive)
     }
 
     pub fn list_executors(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -7,7 +7,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
     ReplicaAddress, TlsFiles, generate_signing_key, save_signing_key, save_toml,
@@ -15,7 +15,7 @@ use leasehold_config::{
 use leasehold_deployment::{CertificateAuthority, require_file};
 use leasehold_net::NodeIdentity;
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{ChainId, NodeIndex, Permission, Principal};
+use leasehold_protocol::{ChainId, LedgerKind, NodeIndex, Permission, Principal};
 
 use crate::ports::PortRange;
 use crate::proxy::{ProxyNetwork, get_executor_host};
@@ -83,15 +83,16 @@ impl<'a> Layout<'a> {
 
     /// Returns the ledger nodes, then the executors.
     pub fn write_nodes(&self) -> Result<Vec<NodeInfo>> {
-        let ledgers = (0..self.options.get_ledger_count()).map(|index| self.write_ledger(index));
+        let ledgers = self.options.list_ledgers().map(|node| self.write_ledger(node));
         let executors = (0..self.options.executor_count).map(|index| self.write_executor(index));
         ledgers.chain(executors).collect()
     }
 
     pub fn write_profiles(&self) -> Result<()> {
-        let ledgers = || (0..self.options.get_ledger_count()).map(NodeId::Ledger);
+        let ledgers = self.options.list_ledgers();
         let create_route = |node| self.create_route(Endpoint::Clients, node, Service::Client);
-        let addresses = ledgers().map(create_route).collect::<Result<Vec<_>>>()?;
+        let mut addresses = ledgers.clone().map(create_route).collect::<Result<Vec<_>>>()?;
+        let archives = addresses.split_off(self.options.get_position(NodeId::Archive(0)));
         for Principal { name, .. } in &self.genesis.principals {
             let profile = Profile {
                 version: CONFIG_VERSION,
@@ -100,23 +101,28 @@ impl<'a> Layout<'a> {
                 ca: self.options.use_tls.then(|| "tls/ca.pem".into()),
                 voters: addresses[..VOTER_COUNT].to_vec(),
                 replicas: addresses[VOTER_COUNT..].to_vec(),
-                archives: Vec::new(),
-                http: ledgers().map(|node| self.get_url(node)).collect(),
+                archives: archives.clone(),
+                http: ledgers.clone().map(|node| self.get_url(node)).collect(),
             };
             save_toml(&get_profile_path(&self.options.directory, name), &profile)?;
         }
         Ok(())
     }
 
-    fn write_ledger(&self, index: usize) -> Result<NodeInfo> {
-        let (id, directory) = (NodeId::Ledger(index), &self.options.directory);
+    fn write_ledger(&self, id: NodeId) -> Result<NodeInfo> {
+        let index = id.get_ledger_index().with_context(|| format!("{id} is no ledger node"))?;
+        let directory = &self.options.directory;
         let data_dir = directory.join(id.to_string());
-        let role = if index < VOTER_COUNT { "ledger" } else { "replica" };
+        let role = LedgerKind::from_index(index).get_name_prefix();
         let node =
             NodeInfo { role, data_dir: Some(data_dir.clone()), ..self.describe_node(id, "ledger") };
         let addresses =
             self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Client)?;
-        let replicas = (0..).zip(addresses).skip(VOTER_COUNT);
+        let indexes = self.options.list_ledgers().filter_map(NodeId::get_ledger_index);
+        let mut replicas: Vec<_> = (indexes.zip(addresses).skip(VOTER_COUNT))
+            .map(|(index, address)| ReplicaAddress { index: index as NodeIndex, address })
+            .collect();
+        let archives = replicas.split_off(self.options.replica_count);
         let config = LedgerConfig {
             version: CONFIG_VERSION,
             name: node.name.clone(),
@@ -130,9 +136,9 @@ impl<'a> Layout<'a> {
             http_listen: self.get_address(id, Service::Http),
             peers: self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Peer)?,
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
-            replicas: replicas.map(|(index, address)| ReplicaAddress { index, address }).collect(),
-            archives: Vec::new(),
-            history_retention: None,
+            replicas,
+            archives,
+            history_retention: self.options.history_retention,
             max_history_bytes: None,
             block_retention: None,
             max_block_bytes: None,
@@ -202,8 +208,8 @@ impl<'a> Layout<'a> {
     fn get_address(&self, node: NodeId, service: Service) -> SocketAddr {
         let ledger_count = self.options.get_ledger_count();
         let mut address = self.ports.get_address(match node {
-            NodeId::Ledger(index) => service as usize * ledger_count + index,
             NodeId::Executor(index) => 3 * ledger_count + 2 * index + service as usize,
+            _ => service as usize * ledger_count + self.options.get_position(node),
         });
         if let (NodeId::Executor(index), Service::Client) = (node, service) {
             if self.options.proxies.client_to_executor {
@@ -226,19 +232,20 @@ impl<'a> Layout<'a> {
         ledger_count: usize,
         service: Service,
     ) -> Result<Vec<String>> {
-        (0..ledger_count)
-            .map(|index| self.create_route(source.into(), NodeId::Ledger(index), service))
-            .collect()
+        let targets = self.options.list_ledgers().take(ledger_count);
+        targets.map(|target| self.create_route(source.into(), target, service)).collect()
     }
 
     /// Returns the address that `source` connects to, and starts a proxy there if one is required.
     fn create_route(&self, source: Endpoint, target: NodeId, service: Service) -> Result<String> {
         let proxies = self.options.proxies;
         let has_proxy = match source {
-            Endpoint::Node(node @ NodeId::Ledger(_)) => proxies.ledger_to_ledger && node != target,
             Endpoint::Node(NodeId::Executor(_)) => proxies.executor_to_ledger,
-            Endpoint::Clients if matches!(target, NodeId::Ledger(_)) => proxies.client_to_ledger,
-            Endpoint::Clients => proxies.client_to_executor,
+            Endpoint::Node(node) => proxies.ledger_to_ledger && node != target,
+            Endpoint::Clients if matches!(target, NodeId::Executor(_)) => {
+                proxies.client_to_executor
+            }
+            Endpoint::Clients => proxies.client_to_ledger,
         };
         let mut address = self.get_address(target, service);
         if has_proxy {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use leasehold_config::DEFAULT_EXECUTOR_CAPACITY;
 use leasehold_deployment::format_ledger_name;
-use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::limits::{FIRST_ARCHIVE_INDEX, VOTER_COUNT};
 use leasehold_protocol::{Parameters, Permission};
 use serde::Serialize;
 
@@ -16,6 +16,7 @@ use crate::{Endpoint, LinkDelay};
 
 pub const MAX_EXECUTOR_COUNT: usize = 1000;
 pub const MAX_REPLICA_COUNT: usize = 32;
+pub const MAX_ARCHIVE_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -37,6 +38,8 @@ pub struct ClusterOptions {
     /// Executor `i` is pinned to core `executor_cores[i]`, if there is one.
     pub executor_cores: Vec<usize>,
     pub replica_count: usize,
+    pub archive_count: usize,
+    pub history_retention: Option<Duration>,
     pub parameters: Parameters,
     /// Follow the principals `admin`, `executor` and `client`, which may write every key.
     /// Each gets a key and a profile.
@@ -66,6 +69,8 @@ impl ClusterOptions {
             executor_host_count: 1,
             executor_cores: Vec::new(),
             replica_count: 0,
+            archive_count: 0,
+            history_retention: None,
             parameters: Parameters::default(),
             principals: Vec::new(),
             import: None,
@@ -78,13 +83,26 @@ impl ClusterOptions {
         }
     }
 
+    /// Returns the voters, the replicas, then the archives.
+    pub(crate) fn list_ledgers(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        let archives = (0..self.archive_count).map(NodeId::Archive);
+        (0..VOTER_COUNT + self.replica_count).map(NodeId::Ledger).chain(archives)
+    }
+
     pub(crate) fn get_ledger_count(&self) -> usize {
-        VOTER_COUNT + self.replica_count
+        self.list_ledgers().count()
+    }
+
+    /// Returns the position of `node` among the ledger nodes, or among the executors.
+    pub(crate) fn get_position(&self, node: NodeId) -> usize {
+        match node {
+            NodeId::Ledger(index) | NodeId::Executor(index) => index,
+            NodeId::Archive(index) => VOTER_COUNT + self.replica_count + index,
+        }
     }
 
     pub(crate) fn get_zone(&self, node: NodeId) -> Option<String> {
-        let (NodeId::Ledger(index) | NodeId::Executor(index)) = node;
-        self.zones.iter().cycle().nth(index).cloned()
+        self.zones.iter().cycle().nth(self.get_position(node)).cloned()
     }
 }
 
@@ -121,13 +139,26 @@ impl Proxies {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NodeId {
     Ledger(usize),
+    Archive(usize),
     Executor(usize),
+}
+
+impl NodeId {
+    /// Returns the `index` of a voter's, a replica's or an archive's configuration.
+    pub fn get_ledger_index(self) -> Option<usize> {
+        match self {
+            Self::Ledger(index) => Some(index),
+            Self::Archive(index) => Some(usize::from(FIRST_ARCHIVE_INDEX) + index),
+            Self::Executor(_) => None,
+        }
+    }
 }
 
 impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Ledger(index) => formatter.write_str(&format_ledger_name(index)),
+            Self::Archive(index) => write!(formatter, "archive-{}", index + 1),
             Self::Executor(index) => write!(formatter, "executor-{}", index + 1),
         }
     }
@@ -139,7 +170,7 @@ pub struct NodeInfo {
     #[serde(skip)]
     pub id: NodeId,
     pub name: String,
-    /// `ledger`, `replica` or `executor`.
+    /// `ledger`, `replica`, `archive` or `executor`.
     pub role: &'static str,
     /// The base URL.
     pub http: String,

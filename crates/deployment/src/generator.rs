@@ -10,6 +10,7 @@ use leasehold_config::{
     write_file,
 };
 use leasehold_net::NodeIdentity;
+use leasehold_protocol::LedgerKind;
 
 use crate::host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
 use crate::templates::{self, Service};
@@ -56,13 +57,13 @@ impl Generator<'_> {
             http_listen: (network.listen, network.http_port).into(),
             peers: self.list_voters(network.peer_port),
             voters: self.list_voters(network.client_port),
-            replicas: self.list_replicas().collect(),
-            archives: Vec::new(),
-            history_retention: None,
-            max_history_bytes: None,
-            block_retention: None,
-            max_block_bytes: None,
-            max_unarchived_log_bytes: None,
+            replicas: self.list_replicas(LedgerKind::Replica),
+            archives: self.list_replicas(LedgerKind::Archive),
+            history_retention: self.hosts.history_retention,
+            max_history_bytes: self.hosts.max_history_bytes.map(Into::into),
+            block_retention: self.hosts.block_retention,
+            max_block_bytes: self.hosts.max_block_bytes,
+            max_unarchived_log_bytes: self.hosts.max_unarchived_log_bytes,
             snapshot_interval_bytes: None,
             tls: Some(self.write_tls_files(
                 NodeIdentity::Ledger(ledger.index),
@@ -140,8 +141,8 @@ impl Generator<'_> {
                 key: (name != READER).then(|| SIGNING_KEY_FILE.into()),
                 ca: Some(write_authorities(&directory, self.client_ca_pem)?),
                 voters: self.list_voters(network.client_port),
-                replicas: self.list_replicas().map(|replica| replica.address).collect(),
-                archives: Vec::new(),
+                replicas: self.list_addresses(LedgerKind::Replica, network.client_port),
+                archives: self.list_addresses(LedgerKind::Archive, network.client_port),
                 http: (hosts.list_ledgers())
                     .map(|node| format!("https://{}", join_address(node.host, network.http_port)))
                     .collect(),
@@ -173,17 +174,24 @@ impl Generator<'_> {
         Ok(TlsFiles { ca, certificate: "tls.pem".into(), key: "tls.key".into(), public })
     }
 
-    fn list_replicas(&self) -> impl Iterator<Item = ReplicaAddress> {
+    fn list_replicas(&self, kind: LedgerKind) -> Vec<ReplicaAddress> {
         let port = self.hosts.network.client_port;
-        let replicas = self.hosts.list_ledgers().skip(self.hosts.voters.len());
-        replicas.map(move |node| ReplicaAddress {
-            index: node.index,
-            address: join_address(node.host, port),
-        })
+        let nodes = self.hosts.list_ledgers().filter(|node| node.kind == kind);
+        nodes
+            .map(|node| ReplicaAddress {
+                index: node.index,
+                address: join_address(node.host, port),
+            })
+            .collect()
     }
 
     fn list_voters(&self, port: u16) -> Vec<String> {
-        self.hosts.voters.iter().map(|voter| join_address(&voter.host, port)).collect()
+        self.list_addresses(LedgerKind::Voter, port)
+    }
+
+    fn list_addresses(&self, kind: LedgerKind, port: u16) -> Vec<String> {
+        let nodes = self.hosts.list_ledgers().filter(|node| node.kind == kind);
+        nodes.map(|node| join_address(node.host, port)).collect()
     }
 }
 

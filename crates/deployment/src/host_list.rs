@@ -2,15 +2,17 @@
 
 use std::collections::HashSet;
 use std::net::{IpAddr, Ipv4Addr};
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use leasehold_config::{
-    ConfigError, DEFAULT_EXECUTOR_CAPACITY, InvalidKey, load_versioned_toml, trim_label,
+    ConfigError, DEFAULT_EXECUTOR_CAPACITY, InvalidKey, load_versioned_toml, optional_duration,
+    trim_label,
 };
 pub use leasehold_protocol::format_ledger_name;
 use leasehold_protocol::limits::{MAX_KEY_BYTES, VOTER_COUNT};
-use leasehold_protocol::{NodeIndex, Parameters};
+use leasehold_protocol::{LedgerKind, NodeIndex, Parameters};
 use serde::Deserialize;
 
 /// The names of the two profiles that every deployment has.
@@ -26,6 +28,16 @@ pub struct HostList {
     pub voters: Vec<Voter>,
     #[serde(default, rename = "replica")]
     pub replicas: Vec<Replica>,
+    #[serde(default, rename = "archive")]
+    pub archives: Vec<Replica>,
+    /// These five are copied to the configuration of every ledger node.
+    #[serde(default, with = "optional_duration")]
+    pub history_retention: Option<Duration>,
+    pub max_history_bytes: Option<NonZeroU64>,
+    #[serde(default, with = "optional_duration")]
+    pub block_retention: Option<Duration>,
+    pub max_block_bytes: Option<u64>,
+    pub max_unarchived_log_bytes: Option<u64>,
     #[serde(default, rename = "executor")]
     pub executors: Vec<ExecutorHost>,
     #[serde(default, rename = "application")]
@@ -63,6 +75,7 @@ impl From<VoterEntry> for Voter {
     }
 }
 
+/// A read replica or an archive.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Replica {
@@ -83,7 +96,7 @@ pub struct ExecutorHost {
     pub cores: NonZeroU16,
     #[serde(default = "get_default_capacity")]
     pub capacity: std::num::NonZeroU32,
-    pub capacity_bytes: Option<std::num::NonZeroU64>,
+    pub capacity_bytes: Option<NonZeroU64>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -122,11 +135,14 @@ fn get_default_capacity() -> std::num::NonZeroU32 {
     DEFAULT_EXECUTOR_CAPACITY.try_into().expect("the default is not 0")
 }
 
-/// A voter or a replica.
+/// A voter, a replica or an archive.
 pub struct LedgerHost<'a> {
     pub name: String,
+    pub kind: LedgerKind,
     pub index: NodeIndex,
-    pub host: &'a str,
+    /// The key of its entry, such as `replica[2]`.
+    key: String,
+    pub host: &'a String,
     pub zone: &'a Option<String>,
 }
 
@@ -141,6 +157,9 @@ impl HostList {
                     .map_err(|error| InvalidKey::new("public_ca", error))?;
             }
             hosts.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
+            if hosts.history_retention == Some(Duration::ZERO) {
+                return Err(InvalidKey::new("history_retention", "it must not be 0"));
+            }
             hosts.trim_labels()?;
             hosts.check_hosts()?;
             hosts.check_names()?;
@@ -148,15 +167,22 @@ impl HostList {
         })
     }
 
-    /// Returns the voters, then the replicas.
+    /// Returns the voters, the replicas, then the archives.
     pub fn list_ledgers(&self) -> impl Iterator<Item = LedgerHost<'_>> {
-        let voters = self.voters.iter().map(|voter| (&voter.host, &voter.zone));
-        let replicas = self.replicas.iter().map(|Replica { number, host, zone }| {
-            (VOTER_COUNT - 1 + usize::from(number.get()), (host, zone))
+        let voters = (self.voters.iter().enumerate())
+            .map(|(index, Voter { host, zone })| (format!("voters[{index}]"), index, host, zone));
+        let groups = [(LedgerKind::Replica, &self.replicas), (LedgerKind::Archive, &self.archives)];
+        let others = groups.into_iter().flat_map(|(kind, entries)| {
+            entries.iter().enumerate().map(move |(position, Replica { number, host, zone })| {
+                let index = kind.get_first_index() + usize::from(number.get()) - 1;
+                (format!("{}[{position}]", kind.get_name_prefix()), index, host, zone)
+            })
         });
-        voters.enumerate().chain(replicas).map(|(index, (host, zone))| LedgerHost {
+        voters.chain(others).map(|(key, index, host, zone)| LedgerHost {
             name: format_ledger_name(index),
+            kind: LedgerKind::from_index(index),
             index: index as NodeIndex,
+            key,
             host,
             zone,
         })
@@ -170,7 +196,7 @@ impl HostList {
 
     pub fn list_hosts(&self) -> Vec<&str> {
         let executors = self.executors.iter().map(|executor| executor.host.as_str());
-        self.list_ledgers().map(|ledger| ledger.host).chain(executors).collect()
+        self.list_ledgers().map(|ledger| ledger.host.as_str()).chain(executors).collect()
     }
 
     /// Returns only the certificates of `public_ca`, because the text goes to every client.
@@ -191,8 +217,10 @@ impl HostList {
         for (index, voter) in self.voters.iter_mut().enumerate() {
             trim_label(&format!("voters[{index}].zone"), &mut voter.zone)?;
         }
-        for (index, replica) in self.replicas.iter_mut().enumerate() {
-            trim_label(&format!("replica[{index}].zone"), &mut replica.zone)?;
+        for (array, entries) in [("replica", &mut self.replicas), ("archive", &mut self.archives)] {
+            for (index, entry) in entries.iter_mut().enumerate() {
+                trim_label(&format!("{array}[{index}].zone"), &mut entry.zone)?;
+            }
         }
         Ok(())
     }
@@ -202,11 +230,12 @@ impl HostList {
             let message = format!("expected {VOTER_COUNT} hosts, found {}", self.voters.len());
             return Err(InvalidKey::new("voters", message));
         }
-        let voters = enumerate_keys(&self.voters, "voters", "", |voter| &voter.host);
-        let replicas = enumerate_keys(&self.replicas, "replica", ".host", |entry| &entry.host);
+        let ledgers = self.list_ledgers().map(|LedgerHost { kind, key, host, .. }| {
+            (if kind == LedgerKind::Voter { key } else { key + ".host" }, host)
+        });
         let executors = enumerate_keys(&self.executors, "executor", ".host", |entry| &entry.host);
         // Two nodes of one kind on a host would need the same ports.
-        for group in [[voters, replicas].concat(), executors] {
+        for group in [ledgers.collect(), executors] {
             let mut earlier_hosts = HashSet::new();
             for (key, host) in group {
                 if leasehold_net::parse_server_name(&join_address(host, 1)).is_err() {
@@ -224,10 +253,10 @@ impl HostList {
     /// Names become file names and parts of systemd units.
     fn check_names(&self) -> Result<(), InvalidKey> {
         let mut names = HashSet::from([ADMINISTRATOR.to_owned(), READER.to_owned()]);
-        for (position, ledger) in self.list_ledgers().enumerate() {
-            if !names.insert(ledger.name) {
-                let key = format!("replica[{}].number", position - VOTER_COUNT);
-                return Err(InvalidKey::new(key, "an earlier replica has this number"));
+        for LedgerHost { name, kind, key, .. } in self.list_ledgers() {
+            if !names.insert(name) {
+                let message = format!("an earlier {} has this number", kind.get_name_prefix());
+                return Err(InvalidKey::new(key + ".number", message));
             }
         }
         let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');

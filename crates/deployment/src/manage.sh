@@ -291,10 +291,11 @@ order_for_stop() {
     for name; do ! is_ledger_node "$name" || echo "$name"; done
 }
 
-# Prints the replicas, the voters and the executor hosts, so that a faulty release harms least.
+# Prints the replicas, the archives, the voters and the executor hosts, so that a faulty release harms least.
 order_for_upgrade() {
-    for name; do case $name in replica-*) echo "$name" ;; esac done
-    for name; do case $name in replica-*) ;; *) ! is_ledger_node "$name" || echo "$name" ;; esac done
+    for prefix in replica archive ledger; do
+        for name; do case $name in "$prefix"-*) ! is_ledger_node "$name" || echo "$name" ;; esac done
+    done
     for name; do is_ledger_node "$name" || echo "$name"; done
 }
 

@@ -5,7 +5,7 @@
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use leasehold_protocol::ChainId;
+use leasehold_protocol::{ChainId, LedgerKind};
 
 use crate::host_list::{HostList, join_address};
 
@@ -91,8 +91,9 @@ pub fn render_prometheus_config(hosts: &HostList) -> String {
         )
     };
     let mut targets = String::new();
-    for (position, ledger) in hosts.list_ledgers().enumerate() {
-        let kind = if position < hosts.voters.len() { "voter" } else { "replica" };
+    for ledger in hosts.list_ledgers() {
+        let kind =
+            if ledger.kind == LedgerKind::Voter { "voter" } else { ledger.kind.get_name_prefix() };
         targets += &render_target(&ledger.name, kind, ledger.host, hosts.network.http_port);
     }
     for executor in &hosts.executors {

@@ -264,13 +264,40 @@ impl FromStr for Version {
     }
 }
 
-/// The voters have the first indexes, and the replicas and then the archives the rest.
+/// What a ledger node does. Each kind has a range of indexes, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LedgerKind {
+    Voter,
+    Replica,
+    /// A replica that also stores the history of changes.
+    Archive,
+}
+
+impl LedgerKind {
+    pub fn from_index(index: usize) -> Self {
+        let mut kinds = [Self::Archive, Self::Replica].into_iter();
+        kinds.find(|kind| index >= kind.get_first_index()).unwrap_or(Self::Voter)
+    }
+
+    pub fn get_first_index(self) -> usize {
+        match self {
+            Self::Voter => 0,
+            Self::Replica => crate::limits::VOTER_COUNT,
+            Self::Archive => crate::limits::FIRST_ARCHIVE_INDEX.into(),
+        }
+    }
+
+    /// Returns what precedes the number in the names of its nodes.
+    pub fn get_name_prefix(self) -> &'static str {
+        match self {
+            Self::Voter => "ledger",
+            Self::Replica => "replica",
+            Self::Archive => "archive",
+        }
+    }
+}
+
 pub fn format_ledger_name(index: usize) -> String {
-    if let Some(archive_index) = index.checked_sub(crate::limits::FIRST_ARCHIVE_INDEX.into()) {
-        return format!("archive-{}", archive_index + 1);
-    }
-    match index.checked_sub(crate::limits::VOTER_COUNT) {
-        None => format!("ledger-{}", index + 1),
-        Some(replica_index) => format!("replica-{}", replica_index + 1),
-    }
+    let kind = LedgerKind::from_index(index);
+    format!("{}-{}", kind.get_name_prefix(), index - kind.get_first_index() + 1)
 }

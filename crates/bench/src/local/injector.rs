@@ -62,7 +62,7 @@ fn list_voters() -> impl Iterator<Item = NodeId> {
 }
 
 fn iterate_ledgers(nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
-    nodes.iter().copied().filter(|node| matches!(node, NodeId::Ledger(_)))
+    nodes.iter().copied().filter(|node| node.get_ledger_index().is_some())
 }
 
 impl Injector<'_> {

@@ -67,6 +67,37 @@ fn generates_loadable_files_and_keeps_the_chain_and_keys_when_run_again() -> any
 }
 
 #[test]
+fn lists_archives_apart_from_replicas() -> anyhow::Result<()> {
+    let nodes = "[[archive]]\nnumber = 2\nhost = \"x.example\"\n\
+                 [[replica]]\nnumber = 2\nhost = \"r.example\"\n";
+    let hosts = format!("history_retention = \"30d\"\n{HOST_LIST}{nodes}");
+    let directory = write_host_list(&hosts);
+    run_leasehold(directory.path(), "init").unwrap();
+    let deployment = directory.path().join("deployment");
+    let profile = Profile::load(&deployment.join("profiles/shop/profile.toml"))?;
+    assert_eq!([profile.replicas, profile.archives], [["r.example:7000"], ["x.example:7000"]]);
+    assert_eq!(profile.http[5..], ["https://r.example:7100", "https://x.example:7100"]);
+    let archive = LedgerConfig::load(&deployment.join("nodes/archive-2/node.toml"))?;
+    assert!(archive.is_archive());
+    assert_eq!(archive.history_retention, Some(std::time::Duration::from_secs(30 * 24 * 3600)));
+    let voter = LedgerConfig::load(&deployment.join("nodes/ledger-1/node.toml"))?;
+    assert!(voter.archives.iter().map(|entry| entry.index).eq([archive.index]));
+    let targets = fs::read_to_string(deployment.join("monitoring/prometheus.yml"))?;
+    assert!(targets.contains("node: \"archive-2\", kind: archive"), "{targets}");
+
+    for (original, replacement, expected) in [
+        ("30d", "30", "line 1, key `history_retention`"),
+        ("30d", "0s", "line 1, key `history_retention`: it must not be 0"),
+        ("x.example", "a.example", "key `archive[0].host`: \"a.example\" is listed twice"),
+        ("[[replica]]", "[[archive]]", "key `archive[1].number`: an earlier archive has"),
+    ] {
+        let directory = write_host_list(&hosts.replace(original, replacement));
+        assert_failure(directory.path(), "init", expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn prints_the_commands_for_a_change_of_prefixes() -> anyhow::Result<()> {
     let directory = write_host_list(HOST_LIST);
     assert_eq!(run_leasehold(directory.path(), "init").unwrap().lines().count(), 1);
