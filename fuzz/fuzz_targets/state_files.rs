@@ -1,7 +1,7 @@
-//! State snapshots, which backups also are, and genesis imports.
+//! State snapshots, which backups also are, restart points, transfers and genesis imports.
 #![no_main]
 
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{State, StoreId, create_memory_store, receive_transfer};
 use leasehold_protocol::{ChainId, Genesis, Parameters, Permission, Principal, PublicKey, import};
 
 /// A frame's length and checksum. All zero, they end a snapshot.
@@ -31,8 +31,17 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     state.write_snapshot(&mut snapshot).unwrap();
     let checksum = xxhash_rust::xxh3::xxh3_64(input).to_le_bytes();
     let frame = [&(input.len() as u32).to_le_bytes()[..], &checksum, input].concat();
-    let end = snapshot.len() - FRAME_HEADER_BYTES;
-    snapshot.splice(end..end, frame);
+    let (mut rows, mut transfer) = (Vec::new(), Vec::new());
+    state.write_rows(StoreId(0), &mut rows).unwrap();
+    state.clone().write_transfer(&mut transfer).unwrap();
+    for file in [&mut snapshot, &mut rows, &mut transfer] {
+        let end = file.len() - FRAME_HEADER_BYTES;
+        file.splice(end..end, frame.clone());
+    }
+    let _ = receive_transfer(&transfer[..], std::io::sink(), StoreId(0), &mut create_memory_store);
+    if let Ok(loaded) = State::read_rows(&rows[..], |_| create_memory_store(&mut [].into_iter())) {
+        let _ = loaded.verify_records(|_| {});
+    }
     if let Ok(loaded) = State::read_snapshot(&snapshot[..]) {
         assert_eq!(loaded.get_hash(), state.get_hash());
     }

@@ -10,7 +10,7 @@ use crate::import::{ImportTotals, read_sorted_pages};
 use crate::snapshot::migration::compute_genesis_hash;
 use crate::snapshot::to_io_error;
 use crate::state::{Chain, Header};
-use crate::store::{ByteMap, Digest, LayeredMap, Page, RecordStore, SharedPage};
+use crate::store::{LayeredMap, RecordStore, SharedPage};
 
 impl State {
     /// As `import_genesis`, with the file, its sort and the store in memory.
@@ -20,12 +20,12 @@ impl State {
             input.read_to_end(&mut contents).map(|_| Cursor::new(contents))
         };
         let mut import = import.map(read_file).transpose()?;
-        Self::import_genesis(genesis, import.as_mut(), Cursor::new(Vec::new()), |pages| {
-            let pages =
-                pages.map(|page| Ok(Page::clone(&*page?))).collect::<io::Result<Vec<_>>>()?;
-            let digest = pages.iter().map(Page::compute_digest).fold(0, Digest::wrapping_add);
-            Ok(Arc::new(ByteMap::from_pages(pages, digest).expect("the keys ascend")))
-        })
+        Self::import_genesis(
+            genesis,
+            import.as_mut(),
+            Cursor::new(Vec::new()),
+            crate::create_memory_store,
+        )
     }
 
     /// `import` is the record file, which must be given exactly if `genesis` has its hash.

@@ -46,6 +46,9 @@ pub use listing::Listing;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;
 pub use rules::Rules;
-pub use snapshot::is_corrupt_snapshot;
+pub use snapshot::{
+    CreateStore, StoreId, create_memory_store, discard_pages, has_rows_format, is_corrupt_snapshot,
+    receive_transfer,
+};
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
 pub use store::{Page, RecordStore, SharedPage, StoreChange};

@@ -51,6 +51,33 @@ fn state_format_is_pinned() {
 }
 
 #[test]
+fn rows_format_is_pinned() {
+    use crate::records::{RecordWrite, pack_version};
+    let mut state = create_first_state().unwrap();
+    let version = pack_version(state.get_height(), 0);
+    let writes = [("key", None), ("other", Some(&b"value"[..]))];
+    state.store_records(&writes.map(|(key, value)| RecordWrite {
+        key,
+        value,
+        version,
+        payer: None,
+    }));
+    let (mut rows, mut transfer) = (Vec::new(), Vec::new());
+    state.write_rows(StoreId(7), &mut rows).unwrap();
+    state.write_transfer(&mut transfer).unwrap();
+    // The tables that precede these bytes belong to the format `state`.
+    let remove_tables = |bytes: &[u8]| {
+        let mut rest = &bytes[rows::MAGIC.len() + MAGIC.len() + 1..];
+        frames::copy_frames(&mut rest, &mut io::sink()).unwrap();
+        [&bytes[..rows::MAGIC.len()], rest].concat()
+    };
+    Format::new("rows", rows::MAGIC[7])
+        .add_sample("restart point", remove_tables(&rows))
+        .add_sample("transfer", remove_tables(&transfer))
+        .assert_pinned();
+}
+
+#[test]
 fn maps_have_distinct_names_and_sections() {
     let maps = Maps::default();
     let names = std::collections::BTreeSet::from_iter(maps.list_maps().iter().map(|map| map.0));

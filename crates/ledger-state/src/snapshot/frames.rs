@@ -71,19 +71,42 @@ pub fn read_frames<T: Send + 'static>(
     decode: impl Fn(u8, &[u8]) -> Result<T, Error> + Copy + Send + Sync + 'static,
     mut visit: impl FnMut(T) -> Result<(), Error>,
 ) -> io::Result<()> {
+    iterate_frames(input, decode).try_for_each(|elements| visit(elements?).map_err(to_io_error))
+}
+
+/// Yields what `decode` returns for each remaining frame. The caller stops at an error.
+pub fn iterate_frames<T: Send + 'static>(
+    input: &mut impl Read,
+    decode: impl Fn(u8, &[u8]) -> Result<T, Error> + Copy + Send + Sync + 'static,
+) -> impl Iterator<Item = io::Result<T>> {
     let decode_frame = move |frame: &Frame| {
         frame.verify_payload().and_then(|(section, elements)| decode(section, elements))
     };
-    let (mut batch, mut is_last) = read_batch(input)?;
-    while !is_last {
-        let pending = PendingMap::start(batch, BATCH_BYTES, move |frame, _| decode_frame(frame));
-        let next = read_batch(input);
-        let decoded = pending.finish();
-        decoded.into_iter().try_for_each(|elements| visit(elements?)).map_err(to_io_error)?;
-        (batch, is_last) = next?;
+    let mut next_batch = Some(read_batch(input));
+    let decode_batch = move || {
+        let decoded = match next_batch.take()? {
+            Err(error) => return Some(vec![Err(error)]),
+            // A small state is all in this batch, and so uses no other thread.
+            Ok((batch, true)) => batch.iter().map(decode_frame).collect(),
+            Ok((batch, false)) => {
+                let pending =
+                    PendingMap::start(batch, BATCH_BYTES, move |frame, _| decode_frame(frame));
+                next_batch = Some(read_batch(input));
+                pending.finish()
+            }
+        };
+        Some(decoded.into_iter().map(|elements| elements.map_err(to_io_error)).collect())
+    };
+    std::iter::from_fn(decode_batch).flatten()
+}
+
+/// Copies the remaining frames, with the last one, after verifying their checksums.
+pub fn copy_frames(input: &mut impl Read, output: &mut impl Write) -> io::Result<()> {
+    while let Some(frame) = read_frame(input)? {
+        let (section, elements) = frame.verify_payload().map_err(to_io_error)?;
+        write_section(output, section, [elements].into_iter(), |bytes, copy| copy.extend(bytes))?;
     }
-    // A small state is all in this batch, and so uses no other thread.
-    batch.iter().try_for_each(|frame| visit(decode_frame(frame)?)).map_err(to_io_error)
+    write_last_frame(output)
 }
 
 /// Returns frames, and whether they are the last.

@@ -9,6 +9,8 @@ mod format_test;
 mod frames;
 mod layout;
 pub(crate) mod migration;
+mod page_stream;
+mod rows;
 mod sharing;
 
 use std::io::{self, Read, Write};
@@ -19,13 +21,16 @@ use leasehold_protocol::{Error, PrincipalInfo, StateHash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::frames::{Frame, read_frame, read_frames, write_last_frame, write_section};
+use self::frames::{Frame, iterate_frames, read_frame, write_last_frame, write_section};
 pub(crate) use self::layout::Layout;
 use self::layout::VERSION_3_MAP_NAMES;
+use self::page_stream::stream_pages;
+pub use self::page_stream::{CreateStore, create_memory_store, discard_pages};
+pub use self::rows::{StoreId, has_rows_format, receive_transfer};
 use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
 use crate::state::{Chain, Header};
-use crate::store::{ByteMap, Digest, Page, Row, Table};
+use crate::store::{ByteMap, Digest, MapRef, Page, Row, SharedPage, Table};
 use crate::{Lease, State};
 
 const MAGIC: [u8; 7] = *b"LSHDSTA";
@@ -37,6 +42,8 @@ const SECTION_HEADER: u8 = 128;
 const SECTION_PRINCIPALS: u8 = 129;
 const SECTION_LEASES: u8 = 130;
 const SECTION_DELEGATIONS: u8 = 131;
+
+const PAGE_ORDER_ERROR: &str = "the snapshot's pages are out of order";
 
 /// The contents of one frame, with the layouts of one format version.
 enum Elements<P, L, D> {
@@ -72,7 +79,12 @@ pub(crate) fn to_io_error(error: impl Into<Box<dyn std::error::Error + Send + Sy
 impl State {
     /// Writes in chunks of about 1 MiB from the calling thread alone, so that it does not compete
     /// with the execution of blocks.
-    pub fn write_snapshot(&self, mut output: impl Write) -> io::Result<()> {
+    pub fn write_snapshot(&self, output: impl Write) -> io::Result<()> {
+        self.write_tables(output, true)
+    }
+
+    /// Without `includes_store`, omits the sections whose entries are in the record store.
+    fn write_tables(&self, mut output: impl Write, includes_store: bool) -> io::Result<()> {
         let layout = Layout::new(self);
         output.write_all(&[&MAGIC[..], &[layout.version]].concat())?;
         let header = (self.chain, &self.header, layout.compute_hash(self));
@@ -89,9 +101,9 @@ impl State {
             encoder.encode_row(row, frame);
         })?;
         for (section, (_, map)) in (0..).zip(layout.maps) {
-            write_section(&mut output, section, map.iterate_pages(), |page, frame| {
-                page.encode(frame)
-            })?;
+            if includes_store || matches!(map, MapRef::Paged(_)) {
+                write_pages(&mut output, section, map.iterate_pages())?;
+            }
         }
         write_last_frame(&mut output)?;
         output.flush()
@@ -99,26 +111,52 @@ impl State {
 
     /// Reads what `write_snapshot` of this or an earlier release wrote. A corrupt snapshot is an
     /// `InvalidData` or an `UnexpectedEof` error.
-    pub fn read_snapshot(mut input: impl Read) -> io::Result<Self> {
-        let mut prefix = [0; MAGIC.len() + 1];
-        input.read_exact(&mut prefix)?;
-        match prefix.strip_prefix(&MAGIC) {
-            Some([VERSION]) => {
-                let (header, names): (_, Vec<String>) = read_header(&mut input)?;
-                read_state(&mut input, header, &Vec::from_iter(names.iter().map(String::as_str)))
+    pub fn read_snapshot(input: impl Read) -> io::Result<Self> {
+        Self::load_snapshot(input, &mut create_memory_store)
+    }
+
+    /// Like `read_snapshot`, but the records pass into a new store, which an error leaves unverified.
+    /// Only the format versions 1 and 2 need the memory for all of them.
+    pub fn load_snapshot(mut input: impl Read, create_store: &mut CreateStore) -> io::Result<Self> {
+        match read_version(&mut input)? {
+            1 => migration::read_version_1(&mut input)?.move_records(create_store),
+            2 => migration::read_version_2(&mut input)?.move_records(create_store),
+            version => {
+                let (state, expected_hash) = read_tables(&mut input, version, create_store)?;
+                check_hash(state.get_hash(), expected_hash).map(|()| state)
             }
-            Some([3]) => {
-                let header = read_header(&mut input)?;
-                read_state(&mut input, header, &VERSION_3_MAP_NAMES)
-            }
-            Some([2]) => migration::read_version_2(&mut input),
-            Some([1]) => migration::read_version_1(&mut input),
-            Some([version]) => Err(to_io_error(format!(
-                "the snapshot has format version {version}, and this program reads up to {VERSION}"
-            ))),
-            _ => Err(to_io_error("the input is not a Leasehold state snapshot")),
         }
     }
+
+    /// Verifies all of a snapshot, and returns its state with the right hash but without records.
+    pub fn verify_snapshot(input: impl Read) -> io::Result<Self> {
+        Self::load_snapshot(input, &mut discard_pages)
+    }
+
+    /// Returns this state with a copy of its records in a new store.
+    pub fn move_records(&self, create_store: &mut CreateStore) -> io::Result<Self> {
+        Ok(self.with_record_store(create_store(&mut self.iterate_record_pages().map(Ok))?))
+    }
+}
+
+fn read_version(input: &mut impl Read) -> io::Result<u8> {
+    let mut prefix = [0; MAGIC.len() + 1];
+    input.read_exact(&mut prefix)?;
+    match prefix.strip_prefix(&MAGIC) {
+        Some(&[version @ 1..=VERSION]) => Ok(version),
+        Some([version]) => Err(to_io_error(format!(
+            "the snapshot has format version {version}, and this program reads up to {VERSION}"
+        ))),
+        _ => Err(to_io_error("the input is not a Leasehold state snapshot")),
+    }
+}
+
+fn write_pages(
+    output: &mut impl Write,
+    section: u8,
+    pages: impl Iterator<Item = SharedPage>,
+) -> io::Result<()> {
+    write_section(output, section, pages, |page, frame| page.encode(frame))
 }
 
 fn write_rows<'a, R: Serialize + 'a>(
@@ -129,14 +167,19 @@ fn write_rows<'a, R: Serialize + 'a>(
     write_section(output, section, rows, |row, frame| append_value(frame, row))
 }
 
-fn read_state(
+/// Reads what follows `version`, which is at least 3. Also returns the hash that the state must have.
+fn read_tables(
     input: &mut impl Read,
-    (chain, header, expected_hash): (Chain, Header, StateHash),
-    names: &[&str],
-) -> io::Result<State> {
+    version: u8,
+    create_store: &mut CreateStore,
+) -> io::Result<(State, StateHash)> {
+    let ((chain, header, expected_hash), names): ((Chain, Header, _), Vec<String>) = match version {
+        3 => (read_header(input)?, VERSION_3_MAP_NAMES.map(String::from).into()),
+        _ => read_header(input)?,
+    };
     let mut state = State::new(chain, header);
     let maps = state.maps.list_maps();
-    if let Some(name) = names.iter().find(|&&name| maps.iter().all(|map| map.0 != name)) {
+    if let Some(name) = names.iter().find(|&name| maps.iter().all(|map| map.0 != name)) {
         return Err(to_io_error(format!("the snapshot has the unknown table {name:?}")));
     }
     let mut pages: Vec<_> = names.iter().map(|_| Pages::default()).collect();
@@ -147,8 +190,10 @@ fn read_state(
         )
     };
     let mut decoder = RowDecoder::default();
-    read_frames(input, decode_elements, |elements| {
+    // Returns the pages that belong in the store.
+    let mut route_elements = |elements: Elements<_, _, (Delegation, SharedParts)>| {
         match elements {
+            Elements::Pages(more) if names[more.map_index] == "records" => return Ok(more),
             Elements::Pages(more) => pages[more.map_index].append_pages(more),
             Elements::Principals(rows) => insert_rows(&mut state.principals, rows),
             Elements::Leases(rows) => insert_rows(&mut state.leases, rows),
@@ -159,13 +204,16 @@ fn read_state(
                 }
             }
         }
-        Ok(())
-    })?;
+        Ok::<_, Error>(Pages::default())
+    };
+    let store_pages = iterate_frames(input, decode_elements)
+        .map(|elements| route_elements(elements?).map_err(to_io_error));
+    let (store, totals) = stream_pages(store_pages, create_store)?;
     for (name, pages) in names.iter().zip(pages) {
         state.maps.set_raw_map(name, pages.into_map()?);
     }
-    check_hash(state.get_hash(), expected_hash)?;
-    Ok(state)
+    totals.attach_store(&mut state, store, None);
+    Ok((state, expected_hash))
 }
 
 fn read_header<H: DeserializeOwned>(input: &mut impl Read) -> io::Result<H> {
@@ -188,33 +236,31 @@ fn check_hash(hash: StateHash, expected_hash: StateHash) -> io::Result<()> {
     if hash == expected_hash {
         return Ok(());
     }
-    Err(to_io_error(HashMismatch { hash, expected_hash }))
+    let message = format!("the snapshot's contents have state hash {hash}, not {expected_hash}");
+    Err(to_io_error(Mismatch(message)))
 }
 
 /// Whether an error of `State::read_snapshot` shows that the bytes are wrong. Another one may be
 /// that of a snapshot from a later release.
 pub fn is_corrupt_snapshot(error: &io::Error) -> bool {
     let is_mismatch = |cause: &(dyn std::error::Error + Send + Sync + 'static)| {
-        cause.is::<HashMismatch>()
+        cause.is::<Mismatch>()
             || matches!(cause.downcast_ref(), Some(Error::Malformed(it)) if it == frames::CHECKSUM_MISMATCH)
     };
     error.kind() == io::ErrorKind::UnexpectedEof || error.get_ref().is_some_and(is_mismatch)
 }
 
+/// Parts of a state contradict each other, although their checksums are valid.
 #[derive(Debug)]
-struct HashMismatch {
-    hash: StateHash,
-    expected_hash: StateHash,
-}
+struct Mismatch(String);
 
-impl std::fmt::Display for HashMismatch {
+impl std::fmt::Display for Mismatch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { hash, expected_hash } = self;
-        write!(formatter, "the snapshot's contents have state hash {hash}, not {expected_hash}")
+        formatter.write_str(&self.0)
     }
 }
 
-impl std::error::Error for HashMismatch {}
+impl std::error::Error for Mismatch {}
 
 impl Pages {
     fn decode(section: u8, map_count: usize, input: &[u8]) -> Result<Self, Error> {
@@ -236,7 +282,6 @@ impl Pages {
     }
 
     fn into_map(self) -> io::Result<ByteMap> {
-        ByteMap::from_pages(self.pages, self.digest)
-            .ok_or_else(|| to_io_error("the snapshot's pages are out of order"))
+        ByteMap::from_pages(self.pages, self.digest).ok_or_else(|| to_io_error(PAGE_ORDER_ERROR))
     }
 }

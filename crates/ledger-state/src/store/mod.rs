@@ -14,7 +14,7 @@ mod tree;
 
 pub use byte_map::{ByteMap, Cursor, encode_tuple};
 pub use entry::{Entry, SharedPage};
-pub use layered::{LayeredCursor, LayeredMap, RecordStore, StoreChange};
+pub use layered::{LayeredCursor, LayeredMap, RecordStore, StoreChange, UnmergedChanges};
 use leasehold_protocol::wire::append_value;
 pub(crate) use map_set::define_map_set;
 pub use map_set::{MapRef, MapSet};

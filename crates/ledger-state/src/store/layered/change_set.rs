@@ -137,6 +137,7 @@ impl FilterGroup {
 pub struct SealedSet {
     pub height: Height,
     pub changes: ChangeSet,
+    pub byte_count: u64,
     pub filter: KeyFilter,
     pub group: Arc<FilterGroup>,
 }
@@ -147,6 +148,9 @@ impl SealedSet {
         let group =
             previous.map(|set| &set.group).filter(|group| group.try_insert_keys(height, &keys));
         let group = group.cloned().unwrap_or_else(|| FilterGroup::new(height, &keys).into());
-        Self { height, changes, filter: KeyFilter::new(&keys, keys.len()), group }
+        let maps = [&changes.values, &changes.deletions];
+        let pages = maps.into_iter().flat_map(|map| map.iterate_pages_from(&[]));
+        let byte_count = pages.map(|page| page.count_bytes() as u64).sum();
+        Self { height, changes, byte_count, filter: KeyFilter::new(&keys, keys.len()), group }
     }
 }

@@ -11,6 +11,7 @@ mod scan;
 mod stack;
 #[cfg(test)]
 mod tests;
+mod unmerged;
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::record_store::expect_read;
 pub use self::record_store::{RecordStore, StoreChange};
 use self::scan::{Changes, MAX_READ_PAGES, compute_next_key};
 use self::stack::{Stack, StackCursor, find_change};
+pub use self::unmerged::UnmergedChanges;
 use super::entry::PageHint;
 use super::{ByteMap, Digest, Entry, Page, SharedPage};
 

@@ -58,6 +58,12 @@ pub trait RecordStore: Send + Sync {
     /// Whether a batch outlives the process. Such a store is written only on request, because its
     /// height must be an agreed one, and only its latest version accepts a batch.
     fn is_durable(&self) -> bool;
+
+    /// Returns the height of the last batch of a durable store, or 0 after its creation with
+    /// entries. Without either, the store is empty and needs no files.
+    fn find_height(&self) -> Option<Height> {
+        None
+    }
 }
 
 impl RecordStore for ByteMap {
