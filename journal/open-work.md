@@ -14,13 +14,6 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - A match that moves without a standby during a replacement pauses until the new program's compilation has ended, because a grant does not distinguish a move from `resume --program` (bug 318).
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
-- Bug 320: the revoke after 150 stalled blocks comes late or never on a path that passes only the first part of each upload. `Uplink::handle_answer` counts any 1,024 bytes as progress, which resets the count, and `cc5a119c` did not count one transfer of 1,100.
-  The experiment lets the engine tests' `Link` lose each `Upload` or `Commit` that ends beyond offset 1,100, and block its connection, with one checkpoint of 1.5 to 400 kB beside a small match, at an unlimited rate and at 64 kbit/s.
-  Of 12 runs, 10 revoked after 239 to 939 blocks, one had no revoke within 1,000, and one lost the lease after 565. With a threshold of 1,200 bytes, 11 revoked after 220 to 267 blocks and one lost the lease after 301, as on a path that passes no part.
-  Neither threshold helps at offset 16,384 (443 and 463 blocks), and at offset 2,100 and 64 kbit/s the small match stopped committing beside 12 kB. No test covers this.
-- A restarted follower's `UploadSender` numbers its transfers from 0 again, and takes an answer to the previous process for its own if that sequence is in use. In `forwarding.rs`, four such answers confirmed two lost commits, which it never sent again.
-  The stream of `cc5a119c` told the processes apart. Whether a real leader delivers an answer across a restart is not known. The test covers only a sequence that is not in use yet.
-- A follower keeps up to 8 MiB of uploads per connection for an unreachable leader, until the connection or the lease ends. The stream of `cc5a119c` dropped them after a timeout.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
 
 ## Upgrades

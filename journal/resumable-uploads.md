@@ -34,6 +34,10 @@ The later revoke alone removes every revert, and the uploads supply the progress
 
 - The first follower dropped expired commits from its queue, which released their confirmations. A small commit expires after 1.6 s, before the executor's timeout of 2.4 s, so the executor never left a blocked route. Seed 245 of the first sweep found that.
 - The first model of a link gave each message between voters a turn of its own, and blocks stopped. The driver joins queued messages, so now the model does too.
+- Any confirmed part counted as progress ([320](bugs/bug-320-partial-uploads-delay-revoke.md)).
+- A restarted follower numbered its transfers from 0 again, and took four answers to its previous process as the confirmation of two lost commits. An answer now names its transaction, and whether the part carried the request to submit it.
+  An old answer that matches is still true, so this needs no random number in the sequencer, as with the IDs of relayed requests.
+- A follower kept up to 8 MiB per connection for an unreachable leader. It now discards all uploads for a receiver that has answered no part for 15 s, also while it knows no leader, and confirms none of them.
 - At 20 kB/s into the leader, only 0 to 3 checkpoints commit. The uploads got about 3 kB/s of it, beside the messages of consensus.
 
 ## What remains

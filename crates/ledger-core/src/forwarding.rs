@@ -140,9 +140,9 @@ impl Forwarder {
                     .and_then(|(lease, commit, decoded)| accept_commit(lease, commit, decoded))
                     .or(contact)
             }
-            Message::Uploaded { is_copy, sequence, offset } => {
+            Message::Uploaded { is_copy, answer } => {
                 if let Some(sender) = self.uploads.find_sender(from, is_copy) {
-                    sender.handle_answer(now, sequence, offset, outputs);
+                    sender.handle_answer(now, answer, outputs);
                     self.uploads.send_transfers(now, view, outputs);
                 }
                 None

@@ -6,7 +6,7 @@ use leasehold_protocol::wire::{LedgerResponse, RequestId, encode_value};
 use leasehold_protocol::{DelegationNumber, Demand, LeaseId, NodeIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::upload_sender::Transfer;
+use crate::upload_sender::{Transfer, TransferAnswer};
 use crate::{Output, View};
 
 /// Marks the messages of submissions and of uploads. Lease IDs start at 1.
@@ -15,27 +15,12 @@ pub(crate) const NO_LEASE: LeaseId = LeaseId(0);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     Demand(Demand),
-    Renewal {
-        request: RequestId,
-        transaction: Bytes,
-    },
+    Renewal { request: RequestId, transaction: Bytes },
     Response(LedgerResponse),
-    Submit {
-        request: RequestId,
-        term: Term,
-        transaction: Bytes,
-    },
+    Submit { request: RequestId, term: Term, transaction: Bytes },
     ReportUnreachable(DelegationNumber),
-    Transfer {
-        is_copy: bool,
-        transfer: Transfer,
-    },
-    /// Answers a `Transfer` with the number of bytes of its upload that have arrived.
-    Uploaded {
-        is_copy: bool,
-        sequence: u64,
-        offset: u32,
-    },
+    Transfer { is_copy: bool, transfer: Transfer },
+    Uploaded { is_copy: bool, answer: TransferAnswer },
 }
 
 impl Message {

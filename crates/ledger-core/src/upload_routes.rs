@@ -10,7 +10,7 @@ use leasehold_protocol::wire::UploadHeader;
 use leasehold_protocol::{Error, LeaseId, NodeIndex, SignedTransaction, Time};
 
 use crate::peer_message::{Message, NO_LEASE, encode_message, find_other_leader};
-use crate::upload_sender::{CommitRequest, Transfer, UploadSender};
+use crate::upload_sender::{CommitRequest, PartTag, Transfer, TransferAnswer, UploadSender};
 use crate::upload_store::is_obsolete;
 use crate::{Command, Output, Requester, View};
 
@@ -72,11 +72,16 @@ impl UploadRoutes {
 
     pub fn get_deadline(&self) -> Option<Time> {
         let senders = self.copies.iter().chain(self.leader.map(|_| &self.to_leader));
-        senders.filter_map(UploadSender::get_deadline).min()
+        let deadlines = senders.filter_map(UploadSender::get_deadline);
+        // Without a leader, no probe is due.
+        deadlines.chain(self.to_leader.get_discard_deadline()).min()
     }
 
     /// Sends the probes that are due, and the parts that the windows allow.
     pub fn send_transfers(&mut self, now: Time, view: &View, outputs: &mut VecDeque<Output>) {
+        for sender in self.copies.iter_mut().chain([&mut self.to_leader]) {
+            sender.discard_expired(now);
+        }
         let copies = (0..).zip(&mut self.copies).map(|(to, sender)| (to, sender, true));
         for (to, sender, is_copy) in
             copies.chain(self.leader.map(|to| (to, &mut self.to_leader, false)))
@@ -130,8 +135,9 @@ pub(crate) fn receive_transfer(
     Transfer { sequence, content }: Transfer,
     outputs: &mut VecDeque<Output>,
 ) -> Result<Option<CompletedUpload>, Error> {
-    let (mut offset, mut completed) = (0, None);
+    let (mut offset, mut tag, mut completed) = (0, None, None);
     if let Some((lease, part, commit)) = content {
+        tag = Some(PartTag::new(part.header.id, commit.is_some()));
         let is_whole = commit.is_some() && part.offset == 0;
         offset =
             if is_whole { part.header.byte_count } else { view.uploads.add_part(lease, &part)? };
@@ -146,7 +152,7 @@ pub(crate) fn receive_transfer(
     outputs.push_back(encode_message(
         from,
         NO_LEASE,
-        Message::Uploaded { is_copy, sequence, offset },
+        Message::Uploaded { is_copy, answer: TransferAnswer { sequence, tag, offset } },
     ));
     Ok(completed)
 }

@@ -20,6 +20,9 @@ use crate::{ConnectionId, Output};
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without an answer, the path may be dropping large packets.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The uploads are discarded once no part has been answered for this long. Their executors have
+/// chosen other routes by then, and a whole part passes in this time at 20 kbit/s.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(15);
 const SMALL_PACKET_TIME: Duration = Duration::from_secs(60);
 const MAX_PART_BYTES: u32 = 32 * 1024;
 /// The window is this, plus `WINDOW_BYTES_PER_S` for one round trip. It is what a link that
@@ -45,6 +48,29 @@ pub(crate) struct Transfer {
     pub sequence: u64,
     /// `None` is a probe, which reveals the loss of the last transfers or of their answers.
     pub content: Option<(LeaseId, UploadPart, Option<CommitRequest>)>,
+}
+
+/// Sequences repeat after a restart, so an answer also says what it confirms. One to an earlier
+/// process then matches only a part of the same transaction, for which it is still true.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartTag {
+    id_prefix: [u8; 8],
+    has_commit: bool,
+}
+
+impl PartTag {
+    pub fn new(id: TransactionId, has_commit: bool) -> Self {
+        Self { id_prefix: *id.0.first_chunk().expect("an ID has 32 bytes"), has_commit }
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TransferAnswer {
+    pub sequence: u64,
+    /// `None` answers a probe.
+    pub tag: Option<PartTag>,
+    /// The number of bytes of the part's upload that have arrived.
+    pub offset: u32,
 }
 
 struct Upload {
@@ -120,6 +146,8 @@ pub(crate) struct UploadSender {
     probe_at: Time,
     answer_time: Time,
     small_packets_until: Time,
+    /// Set while uploads wait for an answer.
+    discard_at: Option<Time>,
 }
 
 impl UploadSender {
@@ -132,6 +160,7 @@ impl UploadSender {
         range: Range<u32>,
         commit: Option<(CommitRequest, Bytes)>,
     ) {
+        self.discard_at = self.get_discard_deadline();
         let queue = self.queues.entry(connection).or_insert_with(|| Queue {
             lease,
             uploads: VecDeque::new(),
@@ -219,7 +248,19 @@ impl UploadSender {
         let (mut queues, next_sequence) = (std::mem::take(&mut self.queues), self.next_sequence);
         let uploads = queues.values_mut().flat_map(|queue| &mut queue.uploads);
         uploads.for_each(|upload| upload.rewind(next_sequence));
-        *self = Self { queues, next_sequence, ..Self::default() };
+        *self = Self { queues, next_sequence, discard_at: self.discard_at, ..Self::default() };
+    }
+
+    /// Follows each push. Drops the confirmations too, because their uploads have not arrived.
+    pub fn discard_expired(&mut self, now: Time) {
+        if now >= *self.discard_at.get_or_insert(now + DISCARD_TIMEOUT) {
+            self.queues.clear();
+        }
+        self.discard_at.take_if(|_| self.queues.is_empty());
+    }
+
+    pub fn get_discard_deadline(&self) -> Option<Time> {
+        self.discard_at.filter(|_| !self.queues.is_empty())
     }
 
     pub fn start_small_packets(&mut self, now: Time) {
@@ -310,23 +351,25 @@ impl UploadSender {
         None
     }
 
-    /// The receiver has `offset` bytes of the upload of the transfer `sequence`.
     pub fn handle_answer(
         &mut self,
         now: Time,
-        sequence: u64,
-        offset: u32,
+        TransferAnswer { sequence, tag, offset }: TransferAnswer,
         outputs: &mut VecDeque<Output>,
     ) {
-        // It answers an earlier process.
-        if sequence >= self.next_sequence {
+        let count = self.in_flight.partition_point(|part| part.sequence <= sequence);
+        let answered = self.in_flight.range(..count).next_back();
+        let expected_tag = (answered.filter(|part| part.sequence == sequence))
+            .map(|part| PartTag::new(part.id, part.has_commit));
+        // It is a duplicate, or answers an earlier process.
+        if sequence >= self.next_sequence || tag != expected_tag {
             return;
         }
+        self.discard_at.take_if(|_| tag.is_some());
         (self.answer_time, self.probe_at) = (now, now + PROBE_INTERVAL);
         if let Some((_, send_time)) = self.idle_probe.take_if(|probe| probe.0 == sequence) {
             self.round_trip = now - send_time;
         }
-        let count = self.in_flight.partition_point(|part| part.sequence <= sequence);
         // The answered part goes first, because its offset may cover the unanswered ones.
         for part in Vec::from_iter(self.in_flight.drain(..count)).into_iter().rev() {
             self.in_flight_bytes -= part.range.len();
@@ -395,7 +438,10 @@ mod tests {
     /// Answers as a receiver that has all bytes up to the part's end. Returns the completed request.
     fn answer_part(sender: &mut UploadSender, now: Time, transfer: &Transfer) -> Option<RequestId> {
         let (_, part, commit) = transfer.content.as_ref().unwrap();
-        sender.handle_answer(now, transfer.sequence, part.get_end_offset(), &mut VecDeque::new());
+        let tag = Some(PartTag::new(part.header.id, commit.is_some()));
+        let answer =
+            TransferAnswer { sequence: transfer.sequence, tag, offset: part.get_end_offset() };
+        sender.handle_answer(now, answer, &mut VecDeque::new());
         commit.map(|commit| commit.request)
     }
 

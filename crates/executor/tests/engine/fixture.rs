@@ -94,7 +94,7 @@ pub struct Fixture {
     queue: Vec<(Option<RequestId>, SignedTransaction)>,
     feed: Option<(NodeIndex, RequestId, LeaseId, Height)>,
     transfers: Transfers,
-    uploads: [UploadStore; VOTER_COUNT],
+    pub uploads: [UploadStore; VOTER_COUNT],
     term: u64,
     nonce: u64,
 }
@@ -432,7 +432,7 @@ impl Fixture {
                     && self.find_feed_source() != Some(node)
                     && self.stalled_voter.is_none()
                     && self.cut_voters.is_empty()
-                    && self.link.max_request_bytes.is_none() =>
+                    && self.link.max_request_bytes.or(self.link.max_upload_offset).is_none() =>
             {
                 LedgerResponse::Received { id }
             }

@@ -13,6 +13,8 @@ pub struct Link {
     pub delay: Duration,
     /// A larger request is lost, and blocks its connection as in TCP.
     pub max_request_bytes: Option<usize>,
+    /// A commit or a part that ends beyond this offset is lost, and blocks its connection.
+    pub max_upload_offset: Option<usize>,
     /// `max_request_bytes` does not apply while the engine asks for small packets.
     pub carries_small_packets: bool,
     /// `max_request_bytes` does not apply to the paths to these voters.
@@ -46,6 +48,14 @@ impl Link {
             && !self.intact_voters.contains(&node)
             && !(has_small_packets && self.carries_small_packets)
         {
+            self.blocked_voters.insert(node);
+        }
+        let end_offset = match &request {
+            LedgerRequest::Commit { transaction, .. } => transaction.len(),
+            LedgerRequest::Upload { part, .. } => part.get_end_offset() as usize,
+            _ => 0,
+        };
+        if self.max_upload_offset.is_some_and(|max_offset| end_offset > max_offset) {
             self.blocked_voters.insert(node);
         }
         if !self.blocked_voters.contains(&node) {

@@ -15,6 +15,7 @@ mod link;
 mod long_calls;
 mod models;
 mod modules;
+mod partial_uploads;
 mod partitions;
 mod probes;
 mod programs;

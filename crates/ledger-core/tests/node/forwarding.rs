@@ -265,6 +265,44 @@ fn continues_after_a_restart_of_the_follower_and_ignores_answers_beyond_its_sequ
 }
 
 #[test]
+fn confirms_no_lost_commit_on_the_answers_to_its_previous_process() {
+    let mut route = Route::new();
+    let stale_answers = restart_follower(&mut route);
+    route.send_commits();
+    route.follower.forwarded.clear();
+    stale_answers.into_iter().for_each(|answer| route.follower.deliver_event(answer));
+    assert_eq!(route.take_confirmations(), [0; 0]);
+    route.exchange_messages(BLOCK_TIME, |_| 1);
+    let result = (route.take_confirmations(), route.count_included_commits());
+    assert_eq!(result, (EXPECTED_CONFIRMATIONS.to_vec(), 4));
+}
+
+#[test]
+fn discards_the_uploads_for_a_leader_that_is_unreachable_for_15_s() {
+    for (outage_s, expected_count) in [(14, 2), (16, 0)] {
+        for knows_leader in [true, false] {
+            let mut route = Route::new();
+            route.send_commits();
+            route.exchange_messages(Duration::from_secs(3), |_| 0);
+            route.follower.deliver_event(Event::Following { leader: knows_leader.then_some(3) });
+            route.exchange_messages(Duration::from_secs(outage_s - 3), |_| 0);
+            route.follower.take_responses(EXECUTOR);
+            route.follower.deliver_event(Event::Following { leader: Some(3) });
+            route.exchange_messages(BLOCK_TIME, |_| 1);
+            let context = format!("{outage_s} s, knows_leader: {knows_leader}");
+            assert_eq!(route.count_included_commits(), expected_count, "{context}");
+            let expected_confirmations = if knows_leader { 2 * expected_count } else { 0 };
+            assert_eq!(route.take_confirmations().len(), expected_confirmations, "{context}");
+
+            route.send_commits();
+            route.exchange_messages(BLOCK_TIME, |_| 1);
+            let result = (route.take_confirmations(), route.count_included_commits());
+            assert_eq!(result, (EXPECTED_CONFIRMATIONS.to_vec(), 2), "{context}");
+        }
+    }
+}
+
+#[test]
 fn continues_an_upload_on_another_voter_only_from_a_copy() {
     for (needs_copies, expected_count) in [(true, 1), (false, 0)] {
         let mut route = Route::new();

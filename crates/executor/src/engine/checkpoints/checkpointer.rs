@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::{
     BLOCK_TIME, MAX_CHECKPOINT_COPY_BYTES, MAX_COMMIT_VALIDITY_BLOCKS, MAX_LEASE_TTL_BLOCKS,
+    MAX_UPLOAD_STALL_BLOCKS,
 };
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
@@ -30,6 +31,8 @@ use crate::engine::{Counters, EngineConfig};
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
 const VALIDITY_BLOCKS: u64 = 3;
+/// A commit with several checkpoints expires long before one that cannot pass gets the others revoked.
+const MAX_SHARED_VALIDITY_BLOCKS: u64 = MAX_UPLOAD_STALL_BLOCKS / 5;
 /// The record bytes that one call encodes, which take about 0.1 ms, or 0.4 ms with a model. With
 /// shorter slices, the event loop's own work takes much of the time before the deadline.
 const SLICE_BYTES: usize = 48 * 1024;
@@ -605,8 +608,10 @@ impl Checkpointer {
         let validity_blocks = VALIDITY_BLOCKS
             + upload_time.div_duration_f64(BLOCK_TIME) as u64
             + context.voters.transfers.uplink.count_round_trip_blocks();
+        let max_blocks =
+            if states.len() > 1 { MAX_SHARED_VALIDITY_BLOCKS } else { MAX_COMMIT_VALIDITY_BLOCKS };
         let valid_until_height = (target_height + validity_blocks * factors.max().unwrap_or(1))
-            .min((reference_height + MAX_COMMIT_VALIDITY_BLOCKS).max(target_height));
+            .min((reference_height + max_blocks).max(target_height));
         // A renewal that a slow link has delayed still extends the lease.
         let min_blocks = if plan.is_renewal { MAX_LEASE_TTL_BLOCKS } else { 0 };
         let valid_until_height = valid_until_height.max(reference_height + min_blocks);

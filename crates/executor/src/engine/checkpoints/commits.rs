@@ -158,7 +158,7 @@ impl Commits {
             Arrival::Gap => sent.send_request(voters, now),
             Arrival::Complete => {
                 let checkpoints = sent.commit.checkpoints.iter();
-                checkpoints.for_each(|checkpoint| self.upload.record_progress(checkpoint.number));
+                checkpoints.for_each(|checkpoint| self.upload.record_arrival(checkpoint.number));
             }
         }
     }
@@ -269,12 +269,13 @@ impl Commits {
             if !is_late || is_blocked || *is_refused || !commit.barriers.is_empty() {
                 continue;
             }
-            let is_progressing = uplink.is_progressing(*request_id, now);
+            let byte_count = commit.encoded.header.byte_count;
+            let progress_offset = uplink.find_progress_offset(*request_id, byte_count, now);
             for sent in &commit.checkpoints {
-                if is_progressing {
-                    self.upload.record_progress(sent.number);
-                } else if delegations.find_incarnation(sent.incarnation).is_some() {
-                    self.upload.record_stall(sent.number);
+                match progress_offset {
+                    _ if delegations.find_incarnation(sent.incarnation).is_none() => {}
+                    Some(offset) => self.upload.record_offset(sent.number, offset),
+                    None => self.upload.record_stall(sent.number),
                 }
             }
         }

@@ -18,10 +18,13 @@ const INCOMPLETE_EXPIRY_WEIGHT: u32 = 3;
 const MAX_VALIDITY_DOUBLINGS: u32 = 6;
 
 /// What has happened since the ledger last answered a delegation's checkpoint.
+#[derive(Default)]
 struct Losses {
-    /// The blocks that its commits have missed since the link last made progress with one. The
-    /// wait for a credit does not count, because that is the ledger's overload.
+    /// The blocks that its commits have missed since `max_offset` last rose. The wait for a credit
+    /// does not count, because that is the ledger's overload.
     stalled_blocks: u64,
+    /// The most bytes that were confirmed of any one of its commits.
+    max_offset: u32,
     expiry_weight: u32,
 }
 
@@ -46,11 +49,22 @@ impl UploadMonitor {
     }
 
     fn borrow_losses(&mut self, number: DelegationNumber) -> &mut Losses {
-        self.losses.entry(number).or_insert(Losses { stalled_blocks: 0, expiry_weight: 0 })
+        self.losses.entry(number).or_default()
     }
 
-    pub fn record_progress(&mut self, number: DelegationNumber) {
+    /// The leader has all of the delegation's commit.
+    pub fn record_arrival(&mut self, number: DelegationNumber) {
         self.losses.entry(number).and_modify(|losses| losses.stalled_blocks = 0);
+    }
+
+    /// The delegation's commit has missed a block on a link that works, with `offset` bytes
+    /// confirmed. To repeat the bytes of an earlier attempt is neither a stall nor progress.
+    pub fn record_offset(&mut self, number: DelegationNumber, offset: u32) {
+        let losses = self.borrow_losses(number);
+        // Without a confirmed byte, it has only waited for other commits.
+        if offset > losses.max_offset || losses.max_offset == 0 {
+            (losses.stalled_blocks, losses.max_offset) = (0, offset);
+        }
     }
 
     /// The delegation's checkpoint in flight has missed another block.

@@ -4,6 +4,7 @@
 //! only as many bytes unanswered as the link has recently carried within a target delay.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_protocol::Time;
@@ -28,7 +29,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(2500);
 
 struct Transfer {
     id: RequestId,
-    byte_count: usize,
+    /// Its bytes in the request's whole content.
+    range: Range<usize>,
     /// The unanswered bytes just after this transfer was sent.
     backlog_bytes: usize,
     send_time: Time,
@@ -95,7 +97,13 @@ impl FlowWindow {
 
     /// Whether a later message could be stuck behind a packet that the path drops for its size.
     pub fn has_large_transfer(&self) -> bool {
-        self.transfers.iter().any(|transfer| transfer.byte_count > MAX_UNFRAGMENTED_BYTES)
+        self.find_large_end_offset().is_some()
+    }
+
+    /// Returns the end offset of the oldest such transfer.
+    pub fn find_large_end_offset(&self) -> Option<usize> {
+        let mut ranges = self.transfers.iter().map(|transfer| &transfer.range);
+        ranges.find(|range| range.len() > MAX_UNFRAGMENTED_BYTES).map(|range| range.end)
     }
 
     pub fn find_oldest_id(&self) -> Option<RequestId> {
@@ -145,20 +153,24 @@ impl FlowWindow {
     }
 
     pub fn record_transfer(&mut self, id: RequestId, byte_count: usize, now: Time) {
-        self.backlog_bytes += byte_count;
-        let backlog_bytes = self.backlog_bytes;
-        self.transfers.push_back(Transfer { id, byte_count, backlog_bytes, send_time: now });
+        self.record_part(id, 0..byte_count, now);
     }
 
-    /// Ends the oldest transfer with this `id`, and all earlier ones. Returns its size in bytes.
-    pub fn record_answer(&mut self, id: RequestId, now: Time) -> Option<usize> {
+    pub fn record_part(&mut self, id: RequestId, range: Range<usize>, now: Time) {
+        self.backlog_bytes += range.len();
+        let backlog_bytes = self.backlog_bytes;
+        self.transfers.push_back(Transfer { id, range, backlog_bytes, send_time: now });
+    }
+
+    /// Ends the oldest transfer with this `id`, and all earlier ones. Returns its range.
+    pub fn record_answer(&mut self, id: RequestId, now: Time) -> Option<Range<usize>> {
         let position = self.transfers.iter().position(|transfer| transfer.id == id)?;
         let ended = self.transfers.drain(..=position);
         let transfer =
-            ended.inspect(|transfer| self.backlog_bytes -= transfer.byte_count).last()?;
+            ended.inspect(|transfer| self.backlog_bytes -= transfer.range.len()).last()?;
         self.answer_time = now;
         self.adjust_window(transfer.backlog_bytes, now - transfer.send_time);
-        Some(transfer.byte_count)
+        Some(transfer.range)
     }
 
     fn adjust_window(&mut self, backlog_bytes: usize, delay: Duration) {
@@ -208,7 +220,7 @@ mod tests {
                 return (used_bytes_per_s, (idle_time - now).as_secs_f64());
             }
             now = answer_times.pop_front().unwrap();
-            total_bytes += window.record_answer(0, now).unwrap();
+            total_bytes += window.record_answer(0, now).unwrap().len();
         }
     }
 

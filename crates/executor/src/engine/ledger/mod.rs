@@ -10,4 +10,5 @@ pub(super) mod model_reader;
 pub(super) mod registration;
 pub(super) mod timers;
 pub(super) mod uplink;
+mod upload_backoff;
 pub(super) mod voters;

@@ -63,6 +63,11 @@ pub const SMALL_BACKLOG_TIMEOUT: Duration = Duration::from_millis(2400);
 /// After a transfer timed out, all links use small packets for this long, because the path may drop
 /// larger ones silently.
 pub const SMALL_PACKET_TIME: Duration = Duration::from_secs(60);
+/// After repeated timeouts, the uploads that caused them wait this long, which lets a demand, its
+/// credit and an upload that is too short for copies pass.
+pub const UPLOAD_BACKOFF_TIME: Duration = BLOCK_TIME.saturating_mul(8);
+/// An upload's timeout is forgotten if no other follows within this time.
+pub const UPLOAD_BACKOFF_RESET_TIME: Duration = Duration::from_secs(20);
 /// An upload is making progress for this long, plus a round trip, after a voter received a large transfer.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stalled upload is handed over to the standby after this many blocks.
@@ -100,5 +105,7 @@ const _: () = {
     assert!(convert_blocks(OVERDUE_RENEWAL_BLOCKS) + forward_ms + block_ms <= ttl_ms);
     // P5: an upload gets a second route before its handover, and every route before its revoke.
     assert!(reroute_ms <= convert_blocks(HANDOVER_STALL_BLOCKS));
-    assert!(reroute_ms * VOTER_COUNT as u128 <= convert_blocks(MAX_UPLOAD_STALL_BLOCKS));
+    let retry_ms = reroute_ms + UPLOAD_BACKOFF_TIME.as_millis();
+    assert!(retry_ms * VOTER_COUNT as u128 <= convert_blocks(MAX_UPLOAD_STALL_BLOCKS));
+    assert!(retry_ms <= UPLOAD_BACKOFF_RESET_TIME.as_millis());
 };

@@ -12,6 +12,7 @@ use leasehold_protocol::{SignedTransaction, SizeClass, Time};
 
 use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
 use super::timers::PROGRESS_TIMEOUT;
+use super::upload_backoff::UploadBackoff;
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
 const TARGET_DELAY: Duration = BLOCK_TIME;
@@ -98,6 +99,7 @@ pub(in crate::engine) struct Uplink {
     balance_bytes: i64,
     /// When a large transfer was last confirmed.
     progress_time: Option<Time>,
+    backoff: UploadBackoff,
 }
 
 impl Uplink {
@@ -109,6 +111,7 @@ impl Uplink {
             unsent_ids: BTreeSet::new(),
             balance_bytes: 0,
             progress_time: None,
+            backoff: UploadBackoff::default(),
         }
     }
 
@@ -117,6 +120,13 @@ impl Uplink {
         self.window.reset(now);
         self.queue.clear();
         self.balance_bytes = 0;
+    }
+
+    /// The connection is left because its bulk data is late.
+    pub fn record_timeout(&mut self, now: Time) {
+        if let Some(end_offset) = self.window.find_large_end_offset() {
+            self.backoff.record_timeout(end_offset as u32, now);
+        }
     }
 
     /// Returns when the connection should be replaced.
@@ -185,9 +195,11 @@ impl Uplink {
     }
 
     /// Returns the position of the commit that sends the next part.
-    fn select_commit(&self) -> Option<usize> {
+    fn select_commit(&self, now: Time) -> Option<usize> {
         let preferred = if self.balance_bytes <= 0 { SizeClass::Small } else { SizeClass::Large };
-        let (position, _) = self.queue.iter().enumerate().min_by_key(|(_, queued)| {
+        let candidates = (self.queue.iter().enumerate())
+            .filter(|(_, queued)| !self.backoff.is_paused(queued.commit.header.byte_count, now));
+        let (position, _) = candidates.min_by_key(|(_, queued)| {
             let (class, unsent_bytes) = (queued.class, queued.count_unsent_bytes());
             // The shortest first meets the most deadlines. Other large commits keep their order.
             let order = match (class.priority, class.size) {
@@ -201,15 +213,20 @@ impl Uplink {
     }
 
     pub fn poll_request(&mut self, now: Time) -> Option<LedgerRequest> {
+        self.backoff.remove_expired(now);
         let max_bytes = self.window.get_transfer_bytes()?;
-        let position = self.select_commit()?;
+        let position = self.select_commit(now)?;
         let queued = &mut self.queue[position];
         let byte_count = max_bytes.min(queued.count_unsent_bytes());
         let &mut QueuedCommit { id, ref commit, next_offset: offset, class } = queued;
-        let bytes = commit.encoding.slice(offset as usize..offset as usize + byte_count);
-        let part = UploadPart { header: commit.header, offset, bytes };
+        let range = offset as usize..offset as usize + byte_count;
+        let part = UploadPart {
+            header: commit.header,
+            offset,
+            bytes: commit.encoding.slice(range.clone()),
+        };
         queued.next_offset = part.get_end_offset();
-        self.window.record_transfer(id, byte_count, now);
+        self.window.record_part(id, range, now);
         let change = byte_count as i64 * if class.size == SizeClass::Small { 1 } else { -1 };
         self.balance_bytes =
             (self.balance_bytes + change).clamp(-MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
@@ -236,7 +253,7 @@ impl Uplink {
         upload: Option<(u32, bool)>,
         now: Time,
     ) -> Arrival {
-        let Some(byte_count) = self.window.record_answer(id, now) else {
+        let Some(range) = self.window.record_answer(id, now) else {
             return Arrival::Incomplete;
         };
         if let Some((offset, has_gap)) = upload {
@@ -248,9 +265,10 @@ impl Uplink {
                 return Arrival::Gap;
             }
         }
-        if byte_count >= MIN_WINDOW_BYTES / 2 {
+        if range.len() >= MIN_WINDOW_BYTES / 2 {
             self.progress_time = Some(now);
         }
+        self.backoff.record_arrival(range.end as u32);
         if self.is_incomplete(id) { Arrival::Incomplete } else { Arrival::Complete }
     }
 
@@ -283,10 +301,13 @@ impl Uplink {
             .is_some_and(|bytes_per_s| byte_count as f64 > bytes_per_s * duration.as_secs_f64())
     }
 
-    /// Whether only a slow link delays the commit.
-    pub fn is_progressing(&self, id: RequestId, now: Time) -> bool {
+    /// Returns the confirmed bytes of a commit of `byte_count` bytes, if only a slow link delays it.
+    pub fn find_progress_offset(&self, id: RequestId, byte_count: u32, now: Time) -> Option<u32> {
         let timeout = PROGRESS_TIMEOUT + self.window.get_round_trip();
-        self.is_incomplete(id) && self.progress_time.is_some_and(|time| now < time + timeout)
+        let is_progressing = self.is_incomplete(id)
+            && !self.backoff.is_blocked(byte_count)
+            && self.progress_time.is_some_and(|time| now < time + timeout);
+        is_progressing.then(|| self.received_offsets.get(&id).copied().unwrap_or(0))
     }
 
     /// Whether the commit waits for the unanswered transfer of another one.
@@ -309,12 +330,15 @@ impl Uplink {
     /// Returns the most bytes of a commit with several checkpoints. None of them commits before all
     /// have arrived. `is_retry` says that one has expired before.
     pub fn get_max_commit_bytes(&self, is_retry: bool) -> usize {
-        match self.window.get_limiting_bytes_per_s() {
+        let max_bytes = match self.window.get_limiting_bytes_per_s() {
             Some(bytes_per_s) => ((bytes_per_s * TARGET_DELAY.as_secs_f64() / 2.0) as usize)
                 .next_multiple_of(MIN_SHARED_COMMIT_BYTES),
             None if is_retry => RETRY_COMMIT_BYTES,
             None => usize::MAX,
-        }
+        };
+        // The path's limit is below the end of the lost part.
+        let path_bytes = self.backoff.find_blocked_bytes().map(|bytes| bytes as usize / 2);
+        max_bytes.min(path_bytes.unwrap_or(usize::MAX))
     }
 
     /// Returns the bytes of commits of `class` that the link can take for the next block, if it is the
@@ -325,10 +349,12 @@ impl Uplink {
         Some(block_bytes.max(2 * MIN_WINDOW_BYTES).saturating_sub(self.count_unsent_bytes(class)))
     }
 
-    /// Counts the commits of `max_class` or smaller.
+    /// Counts the commits of `max_class` or smaller. One that the path blocks is overtaken.
     fn count_unsent_bytes(&self, max_class: SizeClass) -> usize {
-        let is_counted =
-            |it: &&QueuedCommit| max_class == SizeClass::Large || it.class.size == SizeClass::Small;
+        let is_counted = |queued: &&QueuedCommit| {
+            (max_class == SizeClass::Large || queued.class.size == SizeClass::Small)
+                && !self.backoff.is_blocked(queued.commit.header.byte_count)
+        };
         self.queue.iter().filter(is_counted).map(QueuedCommit::count_unsent_bytes).sum()
     }
 

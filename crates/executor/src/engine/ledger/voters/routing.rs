@@ -147,6 +147,7 @@ impl Voters {
         {
             self.links[source].upload_retry_at = now + AVOIDANCE_TIME;
             self.transfers.start_small_packets(now);
+            self.transfers.uplink.record_timeout(now);
         }
     }
 }
