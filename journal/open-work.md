@@ -43,7 +43,6 @@ Steps 1 to 6 must land together, since there is to be one storage path. Commit `
 8. **Scrub:** sum the digests of `iterate_record_pages` on an agreed state in the background, and treat a mismatch as a divergence. It replaces the check at each start. A pinned version keeps its files from being freed.
 9. **Limits** (`copy_quotas.rs`, `retention.rs`, `usage.rs`): the quotas assume that sets live 44 blocks. `visit_replaced_pages` counts nothing for a durable store, although a listing then retains up to 300 sets and old files.
    Count disk and memory apart, under a new rule.
-10. **Names, outcomes, the archive and their cleanup tasks** (`tables/`) move into the layers, which fixes bug 304. `ChargedMap` takes only a `ByteMap`, and each digest is over keys without their prefix.
 11. Measure 500 million records, cold, and test power loss. `crates/store` has been tested only with SIGKILL, which keeps unsynced writes.
 
 ## Leads

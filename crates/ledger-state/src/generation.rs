@@ -55,6 +55,7 @@ impl State {
         header.last_delegation_number = header.last_outcome_cursor;
         self.chain.start_height = height;
         self.maps.tasks.postpone_all(block_count);
+        self.maps.records.get_tables_mut().postpone_tasks(block_count);
         let numbers: Vec<_> = self.delegations.iterate_rows().map(|row| row.get_number()).collect();
         for number in numbers {
             self.delegations.update_row(number.0, |row| {

@@ -7,6 +7,7 @@ use leasehold_protocol::{Error, Genesis, Height, Permission, PrincipalChange, Us
 
 use crate::State;
 use crate::import::{ImportTotals, read_sorted_pages};
+use crate::records::RecordMap;
 use crate::snapshot::migration::compute_genesis_hash;
 use crate::snapshot::to_io_error;
 use crate::state::{Chain, Header};
@@ -54,7 +55,8 @@ impl State {
                 return Err(to_io_error("an import file is given, but genesis has no import_hash"));
             }
         };
-        state.maps.records = LayeredMap::new(store, totals.digest, totals.record_count).into();
+        let layers = LayeredMap::new(store, totals.digest, totals.record_count);
+        state.maps.records = RecordMap::new(layers, Default::default());
         state.add_charges(UsageKind::Records, [(None, totals.charged_bytes)], 1);
         Ok(Self { recorded_hash: compute_genesis_hash(&state), ..state })
     }

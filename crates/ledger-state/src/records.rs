@@ -16,45 +16,47 @@ use crate::State;
 use crate::delegation::Delegation;
 use crate::payments::HeldAmounts;
 use crate::store::{
-    ByteMap, Entry, LayeredCursor, LayeredMap, RecordStore, SharedPage, define_map_set,
+    Entry, LayeredCursor, LayeredMap, RecordStore, SharedPage, StoredMaps, TableTotals,
+    define_map_set,
 };
 use crate::usage::Charge;
 
 define_map_set! {
     struct RecordMap {
-        /// Key to value or lock.
-        records: LayeredMap,
+        /// Key to value or lock, beside the stored tables.
+        records: StoredMaps,
     }
 }
 
-/// Anyone may read the entries, but only this module changes them.
+/// Anyone may read the entries, but only this module changes those of the records.
 impl std::ops::Deref for RecordMap {
     type Target = LayeredMap;
 
     fn deref(&self) -> &LayeredMap {
-        &self.records
-    }
-}
-
-impl From<ByteMap> for RecordMap {
-    fn from(map: ByteMap) -> Self {
-        Self { records: map.into() }
-    }
-}
-
-impl From<LayeredMap> for RecordMap {
-    fn from(records: LayeredMap) -> Self {
-        Self { records }
+        &self.records.layers
     }
 }
 
 impl RecordMap {
+    /// `totals` are those of the stored tables in `layers`.
+    pub fn new(layers: LayeredMap, totals: TableTotals) -> Self {
+        Self { records: StoredMaps { layers, totals } }
+    }
+
+    pub fn get_tables(&self) -> &StoredMaps {
+        &self.records
+    }
+
+    pub fn get_tables_mut(&mut self) -> &mut StoredMaps {
+        &mut self.records
+    }
+
     pub fn seal_changes(&mut self, height: Height) {
-        self.records.seal_changes(height);
+        self.records.layers.seal_changes(height);
     }
 
     pub fn iterate_charges(&self) -> impl Iterator<Item = Charge> {
-        self.iterate_pages().flat_map(|page| {
+        self.records.iterate_record_pages().flat_map(|page| {
             (0..page.len()).map(move |index| {
                 let (key, entry) = page.get_entry(index);
                 measure_entry(key, entry)
@@ -325,6 +327,7 @@ impl State {
         self.maps.records.merge_changes(self.get_height())
     }
 
+    /// Yields all entries of the store and its change sets, those of the stored tables included.
     pub fn iterate_record_pages(&self) -> impl Iterator<Item = SharedPage> {
         self.maps.records.iterate_pages()
     }
@@ -332,7 +335,8 @@ impl State {
     /// Returns this state with its records in `store`, which has those of `iterate_record_pages`.
     pub fn with_record_store(&self, store: Arc<dyn RecordStore>) -> Self {
         let (mut state, records) = (self.clone(), &self.maps.records);
-        state.maps.records.records = LayeredMap::new(store, records.get_digest(), records.len());
+        state.maps.records.records.layers =
+            LayeredMap::new(store, records.get_digest(), records.len());
         state
     }
 
@@ -384,7 +388,7 @@ impl State {
     ) {
         let mut charges = Vec::with_capacity(entries.len());
         let push_charge = |key: &[u8], entry: &[u8]| charges.push(measure_entry(key, entry));
-        self.maps.records.records.set_values(entries, push_charge);
+        self.maps.records.records.layers.set_values(entries, push_charge);
         self.add_charges(UsageKind::Records, charges, -1);
     }
 

@@ -1,15 +1,14 @@
 //! Measures the memory that old states keep allocated.
 
 use crate::State;
-use crate::store::{ByteMap, MapRef};
+use crate::store::ByteMap;
 
 /// Old states may take this fraction of `max_state_bytes`, beyond the [`crate::CopyQuotas`].
 const RETENTION_DIVISOR: u64 = 8;
 
 fn list_paged_maps(state: &State) -> Vec<&ByteMap> {
     let maps = state.maps.list_maps().into_iter();
-    maps.filter_map(|(_, map)| if let MapRef::Paged(map) = map { Some(map) } else { None })
-        .collect()
+    maps.filter_map(|(_, map)| map.find_memory_part()).collect()
 }
 
 impl State {

@@ -217,7 +217,7 @@ impl State {
 
     /// Counts the keys that have a value or a lock.
     pub fn get_key_count(&self) -> usize {
-        self.maps.records.len()
+        self.maps.records.get_tables().count_records()
     }
 
     pub fn get_active_delegation_count(&self) -> usize {
@@ -278,7 +278,7 @@ impl State {
                 let standby = standby.map(|lease| lease.info.executor.clone());
                 Some(DelegationInfo { group, standby, ..row.to_info(with_keys) })
             }
-            None => self.maps.archive.find_info(number),
+            None => self.find_archived_info(number),
         }
     }
 

@@ -5,12 +5,13 @@
 
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{DelegationNumber, PrincipalId, Quota, QuotaReport, Usage, UsageKind};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::{ByteMap, SharedRow, define_map_set, encode_tuple};
-use crate::tables::{CHARGED_MAPS, Maps};
+use crate::store::{ByteMap, SharedRow, StoredTable, define_map_set, encode_tuple};
+use crate::tables::{CHARGED_MAPS, CHARGED_TABLES, Maps};
 
 /// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
 /// their share of partly filled pages.
@@ -35,6 +36,13 @@ pub(crate) struct ChargedMap {
     pub kind: UsageKind,
     pub select: fn(&mut Maps) -> &mut ByteMap,
     /// Takes a key and its value.
+    pub measure: fn(&[u8], &[u8]) -> Charge,
+}
+
+/// The same for a stored table.
+pub(crate) struct ChargedTable {
+    pub kind: UsageKind,
+    pub table: StoredTable,
     pub measure: fn(&[u8], &[u8]) -> Charge,
 }
 
@@ -112,6 +120,14 @@ impl State {
             let entries = (map.select)(&mut maps).iterate_from(&[]);
             state.add_charges(map.kind, entries.map(|(key, value)| (map.measure)(key, value)), 1);
         }
+        for ChargedTable { kind, table, measure } in CHARGED_TABLES {
+            let entries = self.maps.records.get_tables().iterate_entries(*table, &[], &[]);
+            state.add_charges(
+                *kind,
+                entries.map(|(key, entry)| measure(&key, entry.get_value())),
+                1,
+            );
+        }
         for row in self.delegations.iterate_rows() {
             state.charge_row(row.lineage.owner, RowCharge::default(), row.into());
         }
@@ -124,6 +140,36 @@ impl State {
 
     pub(crate) fn remove_charged(&mut self, map: &ChargedMap, key: &[u8]) {
         self.set_charged_entry(map, key, None);
+    }
+
+    pub(crate) fn find_stored<V: DeserializeOwned>(
+        &self,
+        table: &ChargedTable,
+        key: &[u8],
+    ) -> Option<V> {
+        let entry = self.maps.records.get_tables().find_entry(table.table, key)?;
+        Some(ByteMap::decode_stored(entry.get_value()))
+    }
+
+    pub(crate) fn insert_stored(
+        &mut self,
+        table: &ChargedTable,
+        key: &[u8],
+        value: &impl Serialize,
+    ) {
+        self.set_stored_entry(table, key, Some(&encode_value(value)));
+    }
+
+    pub(crate) fn remove_stored(&mut self, table: &ChargedTable, key: &[u8]) {
+        self.set_stored_entry(table, key, None);
+    }
+
+    fn set_stored_entry(&mut self, table: &ChargedTable, key: &[u8], value: Option<&[u8]>) {
+        let (measure_value, mut old) = (|value: &[u8]| (table.measure)(key, value), None);
+        let tables = self.maps.records.get_tables_mut();
+        tables.set_entry(table.table, key, value, |value| old = Some(measure_value(value)));
+        self.add_charges(table.kind, old, -1);
+        self.add_charges(table.kind, value.map(measure_value), 1);
     }
 
     /// Removes up to `max_count` entries whose key has `key_prefix`, and returns their number.

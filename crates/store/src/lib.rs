@@ -130,8 +130,17 @@ impl RecordStore for DiskStore {
     }
 
     fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>> {
-        let (mut pages, mut page) = (Vec::new(), Page::default());
-        let range = start.min(HEIGHT_KEY)..HEIGHT_KEY;
+        self.read_range(start, HEIGHT_KEY, max_count)
+    }
+
+    fn read_range(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        max_count: usize,
+    ) -> io::Result<Vec<SharedPage>> {
+        let (mut pages, mut page, end) = (Vec::new(), Page::default(), end.min(HEIGHT_KEY));
+        let range = start.min(end)..end;
         for entry in self.snapshot.range(&self.shared.database.keyspace, range) {
             let (key, value) =
                 entry.into_inner().map_err(|error| self.convert_read_error(error))?;

@@ -55,6 +55,12 @@ impl PendingBlock {
     pub(super) fn run_cleanup(&mut self) {
         let mut quota = self.state.limit_page_quota(BASE_QUOTA) + self.created_work;
         for task in Task::ALL.into_iter().take_while(|task| !matches!(task, Task::Settle)) {
+            if task.is_stored() {
+                // One scan finds them all. None has work beyond its unit, or schedules another.
+                for subject in self.state.take_stored_tasks(task, quota) {
+                    quota -= 1 + self.run_task(task, &subject);
+                }
+            }
             while quota > 0
                 && let Some(subject) = self.take_due_task(task)
             {

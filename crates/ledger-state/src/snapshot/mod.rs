@@ -30,7 +30,7 @@ pub use self::rows::{StoreId, has_rows_format, receive_transfer};
 use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
 use crate::state::{Chain, Header};
-use crate::store::{ByteMap, Digest, MapRef, Page, Row, SharedPage, Table};
+use crate::store::{ByteMap, Digest, MapRef, Page, Row, SharedPage, StoredTable, Table};
 use crate::{Lease, State};
 
 const MAGIC: [u8; 7] = *b"LSHDSTA";
@@ -100,10 +100,16 @@ impl State {
         write_section(&mut output, SECTION_DELEGATIONS, rows, |row, frame| {
             encoder.encode_row(row, frame);
         })?;
-        for (section, (_, map)) in (0..).zip(layout.maps) {
-            if includes_store || matches!(map, MapRef::Paged(_)) {
-                write_pages(&mut output, section, map.iterate_pages())?;
-            }
+        // A reader passes the stored maps into a store as they come, so their raw keys must ascend.
+        let mut sections = Vec::from_iter((0..).zip(layout.maps));
+        sections.sort_by_key(|(_, (_, map))| match map {
+            MapRef::Stored(map) => Ok(map.table),
+            MapRef::Paged(_) => Err(()),
+        });
+        for (section, (_, map)) in sections {
+            let map =
+                if includes_store { Some(map) } else { map.find_memory_part().map(MapRef::Paged) };
+            write_pages(&mut output, section, map.into_iter().flat_map(MapRef::iterate_pages))?;
         }
         write_last_frame(&mut output)?;
         output.flush()
@@ -194,6 +200,13 @@ fn read_tables(
     let mut route_elements = |elements: Elements<_, _, (Delegation, SharedParts)>| {
         match elements {
             Elements::Pages(more) if names[more.map_index] == "records" => return Ok(more),
+            Elements::Pages(more)
+                if let Some(table) = StoredTable::from_name(&names[more.map_index]) =>
+            {
+                let [stored, unstored] = table.split_pages(&more.pages).map(Pages::new);
+                pages[more.map_index].append_pages(unstored);
+                return Ok(stored);
+            }
             Elements::Pages(more) => pages[more.map_index].append_pages(more),
             Elements::Principals(rows) => insert_rows(&mut state.principals, rows),
             Elements::Leases(rows) => insert_rows(&mut state.leases, rows),
@@ -208,7 +221,7 @@ fn read_tables(
     };
     let store_pages = iterate_frames(input, decode_elements)
         .map(|elements| route_elements(elements?).map_err(to_io_error));
-    let (store, totals) = stream_pages(store_pages, create_store)?;
+    let (store, totals) = stream_pages(store_pages, Default::default(), create_store)?;
     for (name, pages) in names.iter().zip(pages) {
         state.maps.set_raw_map(name, pages.into_map()?);
     }
@@ -263,6 +276,11 @@ impl std::fmt::Display for Mismatch {
 impl std::error::Error for Mismatch {}
 
 impl Pages {
+    fn new(pages: Vec<Page>) -> Self {
+        let digest = pages.iter().map(Page::compute_digest).fold(0, Digest::wrapping_add);
+        Self { map_index: 0, pages, digest }
+    }
+
     fn decode(section: u8, map_count: usize, input: &[u8]) -> Result<Self, Error> {
         if usize::from(section) >= map_count {
             return Err(Error::Malformed(format!("unknown snapshot section {section}")));

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Mismatch, PAGE_ORDER_ERROR, Pages, to_io_error};
 use crate::State;
-use crate::store::{Digest, LayeredMap, Page, RecordStore, SharedPage, UnmergedChanges};
+use crate::records::RecordMap;
+use crate::store::{
+    Digest, LayeredMap, Page, RecordStore, SharedPage, StoredMaps, TableTotals, UnmergedChanges,
+};
 
 /// Returns a store with the entries of all the pages, whose keys ascend, or an error among them.
 pub type CreateStore<'a> = dyn FnMut(&mut dyn Iterator<Item = io::Result<SharedPage>>) -> io::Result<Arc<dyn RecordStore>>
@@ -18,8 +21,7 @@ pub fn create_memory_store(
     pages: &mut dyn Iterator<Item = io::Result<SharedPage>>,
 ) -> io::Result<Arc<dyn RecordStore>> {
     let pages: Vec<_> = pages.map(|page| Ok(Page::clone(&*page?))).collect::<io::Result<_>>()?;
-    let digest = pages.iter().map(Page::compute_digest).fold(0, Digest::wrapping_add);
-    Ok(Arc::new(Pages { pages, digest, ..Pages::default() }.into_map()?))
+    Ok(Arc::new(Pages::new(pages).into_map()?))
 }
 
 /// A [`CreateStore`] that returns an empty store, for a state of which only the hash or the rows matter.
@@ -34,20 +36,32 @@ pub fn discard_pages(
 pub(super) struct RecordTotals {
     digest: Digest,
     count: usize,
+    tables: TableTotals,
 }
 
 impl RecordTotals {
     pub fn from_state(state: &State) -> Self {
-        Self { digest: state.maps.records.get_digest(), count: state.maps.records.len() }
+        let StoredMaps { layers, totals } = state.maps.records.get_tables();
+        Self { digest: layers.get_digest(), count: layers.len(), tables: *totals }
     }
 
-    pub fn add_pages(&mut self, digest: Digest, count: usize) {
-        (self.digest, self.count) = (self.digest.wrapping_add(digest), self.count + count);
+    /// Returns the totals to which `add_pages` must add all entries in order to equal these.
+    pub fn to_empty(self) -> Self {
+        Self { tables: self.tables.to_empty(), ..Self::default() }
+    }
+
+    /// `digest` is the sum of those of `pages`.
+    pub fn add_pages(&mut self, digest: Digest, pages: &[Page]) {
+        self.digest = self.digest.wrapping_add(digest);
+        for page in pages {
+            self.count += page.len();
+            self.tables.add_page(page);
+        }
     }
 
     /// These totals are of the entries that were read.
     pub fn check_equal(self, expected: Self) -> io::Result<()> {
-        if (self.digest, self.count) == (expected.digest, expected.count) {
+        if self == expected {
             return Ok(());
         }
         Err(to_io_error(Mismatch(format!(
@@ -67,18 +81,19 @@ impl RecordTotals {
             Some(changes) => LayeredMap::with_changes(store, changes, self.digest, self.count),
             None => LayeredMap::new(store, self.digest, self.count),
         };
-        state.maps.records = layers.into();
+        state.maps.records = RecordMap::new(layers, self.tables);
     }
 }
 
 /// An error among `runs` is returned as it is, so that the caller can tell it from one of the store.
 pub(super) fn stream_pages(
     runs: impl Iterator<Item = io::Result<Pages>>,
+    mut totals: RecordTotals,
     create_store: &mut CreateStore,
 ) -> io::Result<(Arc<dyn RecordStore>, RecordTotals)> {
-    let (mut totals, mut last_key, mut input_error) = (RecordTotals::default(), Vec::new(), None);
+    let (mut last_key, mut input_error) = (Vec::new(), None);
     let mut check_run = |Pages { pages, digest, .. }| {
-        totals.add_pages(digest, pages.iter().map(Page::len).sum());
+        totals.add_pages(digest, &pages);
         for page in &pages {
             if page.get_key(0) <= &last_key[..] {
                 return Err(to_io_error(PAGE_ORDER_ERROR));

@@ -135,8 +135,9 @@ impl State {
         &self,
         consume_pages: impl FnOnce(&mut dyn Iterator<Item = SharedPage>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut totals = RecordTotals::default();
-        let add_page = |page: &SharedPage| totals.add_pages(page.compute_digest(), page.len());
+        let mut totals = RecordTotals::from_state(self).to_empty();
+        let add_page =
+            |page: &SharedPage| totals.add_pages(page.compute_digest(), std::slice::from_ref(page));
         consume_pages(&mut self.iterate_record_pages().inspect(add_page))?;
         totals.check_equal(RecordTotals::from_state(self))
     }
@@ -155,7 +156,7 @@ pub fn receive_transfer(
     copy_frames(&mut input, &mut output)?;
     let expected_totals: RecordTotals = read_header(&mut input)?;
     let runs = iterate_frames(&mut input, |section, input| Pages::decode(section, 1, input));
-    let (store, totals) = stream_pages(runs, create_store)?;
+    let (store, totals) = stream_pages(runs, expected_totals.to_empty(), create_store)?;
     totals.check_equal(expected_totals)?;
     write_value(&mut output, &expected_totals)?;
     write_value(&mut output, &(store_id, store.find_height()))?;

@@ -1,32 +1,40 @@
 //! Structs of [`ByteMap`]s, which the hash and the snapshot traverse although their fields are private.
 
-use super::{ByteMap, Digest, LayeredMap, SharedPage};
+use super::{ByteMap, Digest, SharedPage, StoredMapRef};
 
 #[derive(Clone, Copy)]
 pub enum MapRef<'a> {
     Paged(&'a ByteMap),
-    Layered(&'a LayeredMap),
+    Stored(StoredMapRef<'a>),
 }
 
 impl<'a> MapRef<'a> {
     pub fn len(self) -> usize {
         match self {
             Self::Paged(map) => map.len(),
-            Self::Layered(map) => map.len(),
+            Self::Stored(map) => map.get_totals().1,
         }
     }
 
     pub fn get_digest(self) -> Digest {
         match self {
             Self::Paged(map) => map.get_digest(),
-            Self::Layered(map) => map.get_digest(),
+            Self::Stored(map) => map.get_totals().0,
         }
     }
 
     pub fn iterate_pages(self) -> Box<dyn Iterator<Item = SharedPage> + 'a> {
         match self {
             Self::Paged(map) => Box::new(map.iterate_pages_from(&[])),
-            Self::Layered(map) => Box::new(map.iterate_pages()),
+            Self::Stored(map) => map.iterate_pages(),
+        }
+    }
+
+    /// Returns the entries that are not in the record store or its change sets.
+    pub fn find_memory_part(self) -> Option<&'a ByteMap> {
+        match self {
+            Self::Paged(map) => Some(map),
+            Self::Stored(map) => map.memory_part,
         }
     }
 }
@@ -35,7 +43,7 @@ pub trait MapSet {
     /// Appends each map with the name of its field. `name` is that of the field that has `self`.
     fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>);
 
-    /// Omits a [`LayeredMap`].
+    /// Omits the stored maps.
     fn append_maps_mut<'a>(
         &'a mut self,
         name: &'static str,
@@ -57,10 +65,12 @@ impl MapSet for ByteMap {
     }
 }
 
-impl MapSet for LayeredMap {
-    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>) {
-        maps.push((name, MapRef::Layered(self)));
-    }
+/// A field of a set that is in no hash and no snapshot, and so must affect no result.
+#[derive(Clone, Default)]
+pub struct Unhashed<T>(pub T);
+
+impl<T> MapSet for Unhashed<T> {
+    fn append_maps<'a>(&'a self, _: &'static str, _: &mut Vec<(&'static str, MapRef<'a>)>) {}
 
     fn append_maps_mut<'a>(&'a mut self, _: &str, _: &mut Vec<(&'static str, &'a mut ByteMap)>) {}
 }

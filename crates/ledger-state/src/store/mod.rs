@@ -9,6 +9,7 @@ mod entry;
 mod layered;
 mod map_set;
 mod page;
+mod stored_tables;
 mod table;
 mod tree;
 
@@ -17,9 +18,12 @@ pub use entry::{Entry, SharedPage};
 pub use layered::{LayeredCursor, LayeredMap, RecordStore, StoreChange, UnmergedChanges};
 use leasehold_protocol::wire::append_value;
 pub(crate) use map_set::define_map_set;
-pub use map_set::{MapRef, MapSet};
+pub use map_set::{MapRef, MapSet, Unhashed};
 pub use page::Page;
 use serde::Serialize;
+pub use stored_tables::{
+    STORED_TASK_KINDS, StoredMapRef, StoredMaps, StoredTable, TableTotals, postpone_task_key,
+};
 pub use table::{Row, SharedRow, Table};
 use xxhash_rust::xxh3::xxh3_128;
 

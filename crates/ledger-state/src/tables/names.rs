@@ -11,29 +11,27 @@ use serde::{Deserialize, Serialize};
 use super::tasks::Task;
 use crate::State;
 use crate::state::encode_owner;
-use crate::store::{ByteMap, Digest, define_map_set};
-use crate::usage::{ChargedMap, measure_owned, measure_unindexed};
+use crate::store::{ByteMap, Digest, StoredTable, Unhashed, define_map_set};
+use crate::usage::{ChargedMap, ChargedTable, measure_owned, measure_unindexed};
 
 define_map_set! {
-    /// Every key is an `encode_name`.
+    /// Every key of these and of the stored tables is an `encode_name`.
     struct Names {
-        /// The value is a [`NameEntry`].
-        names: ByteMap,
-        /// The set of forgotten names that must not repeat.
-        used_names: ByteMap,
         /// The set of retired name prefixes.
         retired_names: ByteMap,
+        /// The prefix of each unfinished `Task::ForgetUsedNames` to the last name that it removed.
+        /// Without it, each run would pass over the deletions of all earlier ones.
+        removed_names: Unhashed<ByteMap>,
     }
 }
 
-const NAMES: ChargedMap = ChargedMap {
+/// The value is a [`NameEntry`].
+pub const NAMES: ChargedTable =
+    ChargedTable { kind: UsageKind::Names, table: StoredTable::Names, measure: measure_owned };
+/// The set of forgotten names that must not repeat.
+pub const USED_NAMES: ChargedTable = ChargedTable {
     kind: UsageKind::Names,
-    select: |maps| &mut maps.names.names,
-    measure: measure_owned,
-};
-const USED_NAMES: ChargedMap = ChargedMap {
-    kind: UsageKind::Names,
-    select: |maps| &mut maps.names.used_names,
+    table: StoredTable::UsedNames,
     measure: measure_unindexed,
 };
 const RETIRED_NAMES: ChargedMap = ChargedMap {
@@ -41,7 +39,7 @@ const RETIRED_NAMES: ChargedMap = ChargedMap {
     select: |maps| &mut maps.names.retired_names,
     measure: measure_owned,
 };
-pub const CHARGED_MAPS: &[ChargedMap] = &[NAMES, USED_NAMES, RETIRED_NAMES];
+pub const CHARGED_MAPS: &[ChargedMap] = &[RETIRED_NAMES];
 
 #[derive(Serialize, Deserialize)]
 pub struct NameEntry {
@@ -52,22 +50,22 @@ pub struct NameEntry {
     pub has_writes: bool,
 }
 
-fn encode_name(owner: PrincipalId, name: &str) -> Vec<u8> {
+pub fn encode_name(owner: PrincipalId, name: &str) -> Vec<u8> {
     [&encode_owner(owner), name.as_bytes()].concat()
 }
 
 impl State {
     pub(crate) fn find_name(&self, owner: PrincipalId, name: &str) -> Option<NameEntry> {
-        self.maps.names.names.get_decoded(&encode_name(owner, name))
+        self.find_stored(&NAMES, &encode_name(owner, name))
     }
 
     pub(crate) fn insert_name(&mut self, owner: PrincipalId, name: &str, entry: &NameEntry) {
-        self.insert_charged(&NAMES, &encode_name(owner, name), entry);
+        self.insert_stored(&NAMES, &encode_name(owner, name), entry);
     }
 
     /// Checks a name that has no delegation.
     pub(crate) fn check_unused_name(&self, owner: PrincipalId, name: &str) -> Result<(), Error> {
-        let reason = if self.maps.names.used_names.get_value(&encode_name(owner, name)).is_some() {
+        let reason = if self.find_stored::<()>(&USED_NAMES, &encode_name(owner, name)).is_some() {
             "its delegation charged a fee or wrote other records with a lock, and has ended"
                 .to_owned()
         } else if let Some(prefix) = self.find_retired_prefix(owner, name) {
@@ -91,20 +89,20 @@ impl State {
     pub(crate) fn record_name_writes(&mut self, owner: PrincipalId, name: &str) {
         if let Some(entry) = self.find_name(owner, name).filter(|entry| !entry.has_writes) {
             let entry = NameEntry { has_writes: true, ..entry };
-            self.insert_charged(&NAMES, &encode_name(owner, name), &entry);
+            self.insert_stored(&NAMES, &encode_name(owner, name), &entry);
         }
     }
 
     /// Follows the removal of the last delegation with `name`.
     pub(crate) fn forget_name(&mut self, owner: PrincipalId, name: &str) {
         let key = encode_name(owner, name);
-        let entry: Option<NameEntry> = self.maps.names.names.get_decoded(&key);
-        self.remove_charged(&NAMES, &key);
+        let entry: Option<NameEntry> = self.find_stored(&NAMES, &key);
+        self.remove_stored(&NAMES, &key);
         if entry.is_some_and(|entry| entry.has_writes)
             && self.get_rules().tracks_used_names
             && self.find_retired_prefix(owner, name).is_none()
         {
-            self.insert_charged(&USED_NAMES, &key, &());
+            self.insert_stored(&USED_NAMES, &key, &());
         }
     }
 
@@ -118,6 +116,16 @@ impl State {
 
     /// Removes up to `max_count` used names under the task's `subject`, and returns their number.
     pub(crate) fn forget_used_names(&mut self, subject: &[u8], max_count: usize) -> usize {
-        self.remove_charged_range(&USED_NAMES, subject, max_count)
+        // No name under a retired prefix becomes a used one, so none precedes `start`.
+        let Unhashed(removed_names) = &mut self.maps.names.removed_names;
+        let (tables, start) = (self.maps.records.get_tables(), removed_names.get_value(subject));
+        let entries = tables.iterate_entries(StoredTable::UsedNames, subject, start.unwrap_or(&[]));
+        let keys = Vec::from_iter(entries.take(max_count).map(|(key, _)| key));
+        match keys.get(max_count - 1) {
+            Some(last_key) => removed_names.insert(subject, last_key),
+            None => removed_names.remove(subject),
+        }
+        keys.iter().for_each(|key| self.remove_stored(&USED_NAMES, key));
+        keys.len()
     }
 }

@@ -7,29 +7,31 @@ use super::tasks::Task;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::state::encode_owner;
-use crate::store::{ByteMap, define_map_set, encode_tuple};
-use crate::usage::{ChargedMap, count_retained_bytes};
+use crate::store::{ByteMap, StoredTable, define_map_set, encode_tuple};
+use crate::usage::{ChargedTable, count_retained_bytes};
 
 define_map_set! {
     struct Outcomes {
-        /// `(cursor)` to `OutcomeEntry`. Each has a `Task::ForgetOutcome`.
-        outcomes: ByteMap,
-        /// The set of `(owner, cursor)`.
-        owner_outcomes: ByteMap,
         /// `encode_owner` to the cursor of the owner's latest outcome that is no longer retained.
         dropped_outcomes: ByteMap,
     }
 }
 
-const OUTCOMES: ChargedMap = ChargedMap {
+/// `(cursor)` to `OutcomeEntry`. Each has a `Task::ForgetOutcome`, and its `(owner, cursor)` in the
+/// set `StoredTable::OwnerOutcomes`.
+pub const OUTCOMES: ChargedTable = ChargedTable {
     kind: UsageKind::Outcomes,
-    select: |maps| &mut maps.outcomes.outcomes,
+    table: StoredTable::Outcomes,
     measure: |key, value| {
         let entry: OutcomeEntry = ByteMap::decode_stored(value);
         (Some(entry.owner), count_retained_bytes(key, value))
     },
 };
-pub const CHARGED_MAPS: &[ChargedMap] = &[OUTCOMES];
+
+/// Returns the last field of a tuple.
+fn decode_cursor(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("the key is a tuple"))
+}
 
 impl State {
     /// `row` is the last delegation with its name.
@@ -46,18 +48,28 @@ impl State {
             outcome: outcome.clone(),
         };
         let key = encode_tuple(&[cursor]);
-        self.insert_charged(&OUTCOMES, &key, &entry);
-        self.maps.outcomes.owner_outcomes.insert_tuple(&[entry.owner.0.into(), cursor]);
-        self.maps.tasks.schedule_task(Task::ForgetOutcome, height + OUTCOME_RETENTION_BLOCKS, &key);
+        self.insert_stored(&OUTCOMES, &key, &entry);
+        self.index_outcome(entry.owner, cursor, true);
+        self.schedule_stored_task(Task::ForgetOutcome, height + OUTCOME_RETENTION_BLOCKS, &key);
+    }
+
+    fn index_outcome(&mut self, owner: PrincipalId, cursor: u64, is_retained: bool) {
+        let (key, value) =
+            (encode_tuple(&[owner.0.into(), cursor]), is_retained.then_some(&[][..]));
+        self.maps.records.get_tables_mut().set_entry(
+            StoredTable::OwnerOutcomes,
+            &key,
+            value,
+            |_| {},
+        );
     }
 
     /// `subject` is that of the task.
     pub(crate) fn forget_outcome(&mut self, subject: &[u8]) {
-        let table = &mut self.maps.outcomes;
         let OutcomeEntry { owner, cursor, .. } =
-            table.outcomes.get_decoded(subject).expect("the outcome is retained");
-        table.owner_outcomes.remove_tuple(&[owner.0.into(), cursor]);
-        self.remove_charged(&OUTCOMES, subject);
+            self.find_stored(&OUTCOMES, subject).expect("the outcome is retained");
+        self.index_outcome(owner, cursor, false);
+        self.remove_stored(&OUTCOMES, subject);
         self.header.last_dropped_cursor = cursor;
         if self.get_rules().attributes_dropped_outcomes {
             self.maps.outcomes.dropped_outcomes.insert_encoded(&encode_owner(owner), &cursor);
@@ -72,34 +84,40 @@ impl State {
         after_cursor: Option<u64>,
         limit: usize,
     ) -> Result<Answer, Error> {
-        let (outcomes, last) = (&self.maps.outcomes.outcomes, self.header.last_outcome_cursor);
-        let oldest = self.get_oldest_outcome_cursor();
-        let after_cursor = after_cursor.unwrap_or(oldest - 1);
+        let last = self.header.last_outcome_cursor;
+        let after_cursor = after_cursor.unwrap_or_else(|| self.get_oldest_outcome_cursor() - 1);
         self.check_position(Counter::OutcomeCursor, after_cursor)?;
         if after_cursor < self.get_last_dropped_cursor(owner) {
-            return Err(Error::Gap { oldest });
+            return Err(Error::Gap { oldest: self.get_oldest_outcome_cursor() });
         }
-        let cursors: Vec<u64> = match owner {
-            Some(owner) => self
-                .maps
-                .outcomes
-                .owner_outcomes
-                .iterate_second_fields(owner.0.into(), after_cursor + 1)
+        let (tables, start) = (self.maps.records.get_tables(), after_cursor + 1);
+        let entries: Vec<OutcomeEntry> = match owner.map(|owner| u64::from(owner.0)) {
+            // A reader that is up to date causes no scan of the change sets.
+            _ if after_cursor == last => Vec::new(),
+            Some(owner) => {
+                let (prefix, start) = (encode_tuple(&[owner]), encode_tuple(&[owner, start]));
+                let keys = tables.iterate_entries(StoredTable::OwnerOutcomes, &prefix, &start);
+                let entries = keys.take(limit).map(|(key, _)| {
+                    self.find_stored(&OUTCOMES, &key[prefix.len()..])
+                        .expect("a listed outcome exists")
+                });
+                entries.collect()
+            }
+            None => (tables.iterate_entries(StoredTable::Outcomes, &[], &encode_tuple(&[start])))
                 .take(limit)
+                .map(|(_, entry)| ByteMap::decode_stored(entry.get_value()))
                 .collect(),
-            None => outcomes.iterate_tuples(&[after_cursor + 1]).take(limit).map(|[c]| c).collect(),
         };
-        let entries = cursors.iter().map(|&cursor| {
-            outcomes.get_decoded(&encode_tuple(&[cursor])).expect("a listed outcome exists")
-        });
-        let next_cursor = cursors.get(limit - 1).copied().unwrap_or(last);
-        Ok(Answer::Outcomes { entries: entries.collect(), next_cursor })
+        let next_cursor = entries.get(limit - 1).map_or(last, |entry| entry.cursor);
+        Ok(Answer::Outcomes { entries, next_cursor })
     }
 
     /// Returns the cursor of the next outcome if none is retained.
     pub(crate) fn get_oldest_outcome_cursor(&self) -> u64 {
-        let first = self.maps.outcomes.outcomes.iterate_tuples(&[]).next();
-        first.map_or(self.header.last_outcome_cursor + 1, |[cursor]| cursor)
+        let start = encode_tuple(&[self.header.last_dropped_cursor + 1]);
+        let tables = self.maps.records.get_tables();
+        let first = tables.iterate_entries(StoredTable::Outcomes, &[], &start).next();
+        first.map_or(self.header.last_outcome_cursor + 1, |(key, _)| decode_cursor(&key))
     }
 
     /// A reader of `owner`, or of all owners, has missed an outcome if its cursor is below this.

@@ -2,11 +2,15 @@
 
 use leasehold_protocol::Height;
 
-use crate::store::{ByteMap, define_map_set, encode_tuple};
+use crate::State;
+use crate::store::{
+    ByteMap, STORED_TASK_KINDS, StoredTable, define_map_set, encode_tuple, postpone_task_key,
+};
 
 define_map_set! {
     struct Tasks {
-        /// The set of `(task, due_height)` followed by the task's subject.
+        /// The set of `(task, due_height)` followed by the task's subject. The tasks that wait for a
+        /// day have the same keys in `StoredTable::Tasks`.
         tasks: ByteMap,
     }
 }
@@ -42,13 +46,39 @@ impl Task {
         Self::Settle,
         Self::ApplyCredits,
     ];
+
+    pub(crate) fn is_stored(self) -> bool {
+        STORED_TASK_KINDS.contains(&(self as u64))
+    }
+}
+
+const _: () = assert!(
+    Task::ForgetOutcome as u64 == STORED_TASK_KINDS[0]
+        && Task::ForgetDelegation as u64 == STORED_TASK_KINDS[1]
+);
+
+fn encode_task(task: Task, due_height: Height, subject: &[u8]) -> Vec<u8> {
+    [&encode_tuple(&[task as u64, due_height.0]), subject].concat()
+}
+
+impl State {
+    pub(crate) fn schedule_stored_task(&mut self, task: Task, due_height: Height, subject: &[u8]) {
+        let key = encode_task(task, due_height, subject);
+        self.maps.records.get_tables_mut().set_entry(StoredTable::Tasks, &key, Some(&[]), |_| {});
+    }
+
+    /// Removes up to `max_count` of the oldest due tasks of a stored kind, and returns their subjects.
+    pub(crate) fn take_stored_tasks(&mut self, task: Task, max_count: usize) -> Vec<Vec<u8>> {
+        let tables = self.maps.records.get_tables_mut();
+        let keys = tables.take_due_tasks(task as u64, self.header.height, max_count);
+        keys.iter().map(|key| key[size_of::<[u64; 2]>()..].to_vec()).collect()
+    }
 }
 
 impl Tasks {
     pub fn schedule_task(&mut self, task: Task, due_height: Height, subject: &[u8]) {
-        let mut key = encode_tuple(&[task as u64, due_height.0]);
-        key.extend_from_slice(subject);
-        self.tasks.insert(&key, &[]);
+        debug_assert!(!task.is_stored());
+        self.tasks.insert(&encode_task(task, due_height, subject), &[]);
     }
 
     /// Returns the key of the oldest task of this kind if it is due at `height`.
@@ -71,10 +101,7 @@ impl Tasks {
 
     pub fn postpone_all(&mut self, block_count: u64) {
         for (key, _) in std::mem::take(&mut self.tasks).iterate_from(&[]) {
-            let mut key = key.to_vec();
-            let [_, due_height, ..] = key.as_chunks_mut().0 else { unreachable!("a task is due") };
-            *due_height = (u64::from_be_bytes(*due_height) + block_count).to_be_bytes();
-            self.tasks.insert(&key, &[]);
+            self.tasks.insert(&postpone_task_key(key, block_count), &[]);
         }
     }
 }

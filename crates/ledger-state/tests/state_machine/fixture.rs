@@ -156,6 +156,7 @@ pub fn assert_usage(state: &State) {
     let recounted = state.recount_usage();
     assert_eq!(state.get_quota_report(), recounted.get_quota_report());
     assert_eq!(state.get_hash(), recounted.get_hash());
+    state.verify_records(|_| {}).unwrap();
 }
 
 /// Every block is executed twice, as by a leader and by a follower, and the results must agree.

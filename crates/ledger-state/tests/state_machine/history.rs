@@ -13,7 +13,7 @@ pub fn restore_backup(backup: &State, generation: u32) -> Ledger {
     ledger
 }
 
-fn finish_request(ledger: &mut Ledger, owner: PublicKey, request: Delegate) {
+pub fn finish_request(ledger: &mut Ledger, owner: PublicKey, request: Delegate) {
     let effect = ledger.submit(owner, Body::Delegate(request));
     let Ok(Effect::Delegated { assignment, is_new: true }) = effect else { panic!("{effect:?}") };
     ledger.commit_value(assignment, "1", create_finish(""));
@@ -23,7 +23,7 @@ fn finish_match(ledger: &mut Ledger, owner: PublicKey, name: &str) {
     finish_request(ledger, owner, create_delegate(name, &["other/score"]));
 }
 
-fn create_request_with_fee(name: &str) -> Delegate {
+pub fn create_request_with_fee(name: &str) -> Delegate {
     let operations = encode_operations(&[Operation::Add { record: 1, offset: 0, delta: 10 }]);
     Delegate { operations, ..create_delegate(name, &["other/score", "other/pool"]) }
 }

@@ -40,6 +40,7 @@ mod settlement;
 mod sharing;
 mod snapshots;
 mod stale_commits;
+mod stored_tables;
 mod temporary;
 mod unreachable;
 mod upgrades;

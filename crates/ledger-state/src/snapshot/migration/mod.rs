@@ -20,7 +20,8 @@ use super::sharing::{RowDecoder, SharedParts};
 use super::{Elements, Pages, check_hash, insert_rows, read_header, to_io_error};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::{ByteMap, Digest, compute_digest};
+use crate::store::{Digest, MapRef, compute_digest};
+use crate::tables::Maps;
 use crate::tables::names::NameEntry;
 use crate::tables::receipts::StoredReceipt;
 
@@ -36,11 +37,9 @@ pub(super) fn read_version_1(input: &mut impl Read) -> io::Result<State> {
     check_hash(compute_version_1_hash(&header, digests, &state), hash)?;
 
     let maps = &mut state.maps;
-    convert_values::<version_1::NameEntry, version_2::NameEntry>(maps.get_raw_map("names"))?;
-    convert_values::<version_1::DelegationInfo, version_2::DelegationInfo>(
-        maps.get_raw_map("archive"),
-    )?;
-    convert_values::<protocol::Receipt, version_2::StoredReceipt>(maps.get_raw_map("receipts"))?;
+    convert_values::<version_1::NameEntry, version_2::NameEntry>(maps, "names")?;
+    convert_values::<version_1::DelegationInfo, version_2::DelegationInfo>(maps, "archive")?;
+    convert_values::<protocol::Receipt, version_2::StoredReceipt>(maps, "receipts")?;
     count_lease_bytes(&mut state)?;
     state.header.last_dropped_cursor = state.get_oldest_outcome_cursor().saturating_sub(1);
     state.header.last_unattributed_cursor = state.header.last_dropped_cursor;
@@ -68,12 +67,10 @@ pub(super) fn read_version_2(input: &mut impl Read) -> io::Result<State> {
 /// `state` has current rows, and the maps of version 2. Derives what that version lacks.
 fn migrate_version_2(mut state: State, hash: StateHash) -> io::Result<State> {
     let maps = &mut state.maps;
-    convert_values::<version_2::NameEntry, NameEntry>(maps.get_raw_map("names"))?;
-    convert_values::<version_2::DelegationInfo, protocol::DelegationInfo>(
-        maps.get_raw_map("archive"),
-    )?;
-    convert_values::<version_2::StoredReceipt, StoredReceipt>(maps.get_raw_map("receipts"))?;
-    convert_values::<version_2::GroupInfo, protocol::GroupInfo>(maps.get_raw_map("groups"))?;
+    convert_values::<version_2::NameEntry, NameEntry>(maps, "names")?;
+    convert_values::<version_2::DelegationInfo, protocol::DelegationInfo>(maps, "archive")?;
+    convert_values::<version_2::StoredReceipt, StoredReceipt>(maps, "receipts")?;
+    convert_values::<version_2::GroupInfo, protocol::GroupInfo>(maps, "groups")?;
     maps.indexes.separate_revoked();
     for row in state.delegations.iterate_rows().filter(|row| row.is_active() && row.is_protected())
     {
@@ -173,8 +170,11 @@ fn compute_version_2_hash(
 }
 
 fn get_map_digest(state: &State, name: &str) -> Digest {
-    let mut maps = state.maps.list_maps().into_iter();
-    maps.find(|map| map.0 == name).expect("no map is removed").1.get_digest()
+    get_map(&state.maps, name).get_digest()
+}
+
+fn get_map<'a>(maps: &'a Maps, name: &str) -> MapRef<'a> {
+    maps.list_maps().into_iter().find(|map| map.0 == name).expect("no map is removed").1
 }
 
 fn count_lease_bytes(state: &mut State) -> io::Result<()> {
@@ -187,12 +187,15 @@ fn count_lease_bytes(state: &mut State) -> io::Result<()> {
 }
 
 fn convert_values<Old: DeserializeOwned, New: From<Old> + Serialize>(
-    map: &mut ByteMap,
+    maps: &mut Maps,
+    name: &str,
 ) -> io::Result<()> {
-    for (key, old) in map.clone().iterate_from(&[]) {
-        let new = encode_value(&New::from(decode_value(old).map_err(to_io_error)?));
-        if new != old {
-            map.insert(key, &new);
+    for page in get_map(&maps.clone(), name).iterate_pages() {
+        for (key, old) in (0..page.len()).map(|index| page.get_entry(index)) {
+            let new = encode_value(&New::from(decode_value(old).map_err(to_io_error)?));
+            if new != old {
+                maps.insert_raw_entry(name, key, &new);
+            }
         }
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use leasehold_protocol::Height;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::store::ByteMap;
 
@@ -59,7 +59,7 @@ pub fn iterate_filtered_prefixes(key: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 #[derive(Clone, Copy)]
 pub struct KeyHash {
-    /// Keys that differ only in their last byte have words of one cache line.
+    /// Keys that differ only in their last 4 bits have words of one cache line. More would fill it.
     word_index: usize,
     mask: u64,
 }
@@ -68,7 +68,7 @@ impl KeyHash {
     #[inline]
     pub fn new(key: &[u8]) -> Self {
         let (&last_byte, stem) = key.split_last().unwrap_or((&0, &[]));
-        let stem_hash = xxh3_64(stem);
+        let stem_hash = xxh3_64_with_seed(stem, (last_byte >> 4).into());
         let hash = (stem_hash ^ u64::from(last_byte) << 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Self {
             word_index: stem_hash as u32 as usize ^ ((hash >> 37) as usize % LINE_WORDS),

@@ -23,7 +23,7 @@ use self::change_set::{ChangeSet, KeyHash, iterate_filtered_prefixes};
 use self::merge::Version;
 use self::record_store::expect_read;
 pub use self::record_store::{RecordStore, StoreChange};
-use self::scan::{Changes, MAX_READ_PAGES, compute_next_key};
+use self::scan::{Changes, MAX_READ_PAGES, compute_next_key, compute_prefix_end};
 use self::stack::{Stack, StackCursor, find_change};
 pub use self::unmerged::UnmergedChanges;
 use super::entry::PageHint;
@@ -113,15 +113,16 @@ impl LayeredMap {
 
     /// Yields the entries whose key has `prefix` and is at least `start`. Between them are the keys
     /// of unmerged deletions, which differ between nodes, so that the caller can bound its work.
-    pub fn iterate_prefix<'a>(
+    /// An empty `prefix` yields only the keys that can be UTF-8.
+    pub fn iterate_prefix(
         &self,
-        prefix: &'a [u8],
+        prefix: &[u8],
         start: &[u8],
-    ) -> impl Iterator<Item = StoreChange> + use<'a> {
+    ) -> impl Iterator<Item = StoreChange> + use<> {
         let (stack, start) = (self.sealed.load_stack(), start.max(prefix));
-        let changes = self.scan_changes(&stack, prefix, start);
-        let entries = changes.apply_to_store(stack.base.clone(), start);
-        entries.take_while(move |entry| entry.get_key().starts_with(prefix))
+        let (changes, end) = (self.scan_changes(&stack, prefix, start), compute_prefix_end(prefix));
+        let entries = changes.apply_to_store(stack.base.clone(), start, end.clone());
+        entries.take_while(move |entry| entry.get_key() < &*end)
     }
 
     /// Yields all entries, in pages that are not empty. A slow consumer retains no merged base.

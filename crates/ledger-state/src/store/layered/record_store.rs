@@ -45,6 +45,17 @@ pub trait RecordStore: Send + Sync {
     /// least key that is at least `start`, and may have lower keys. Without such a key there is none.
     fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>>;
 
+    /// As `read_pages`, but it may omit the keys from `end` on. A store that keeps its deletions
+    /// must, because millions of them can follow `end`.
+    fn read_range(
+        &self,
+        start: &[u8],
+        _end: &[u8],
+        max_count: usize,
+    ) -> io::Result<Vec<SharedPage>> {
+        self.read_pages(start, max_count)
+    }
+
     /// Makes the lookups of `keys` that follow cheaper. It affects no result.
     fn prefetch_keys(&self, _keys: &[&[u8]]) {}
 

@@ -17,9 +17,19 @@ pub fn compute_next_key(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }
 
+/// Returns the least key that is greater than all with `prefix`, or than all UTF-8 if that is empty.
+pub fn compute_prefix_end(prefix: &[u8]) -> Arc<[u8]> {
+    match prefix.iter().rposition(|&byte| byte < u8::MAX) {
+        Some(index) => [&prefix[..index], &[prefix[index] + 1]].concat().into(),
+        None => [0xf8].into(),
+    }
+}
+
 /// A position in one store.
 struct Scan {
     store: Arc<dyn RecordStore>,
+    /// The scan may omit the keys from here on.
+    end: Option<Arc<[u8]>>,
     entry: Entry,
     later_pages: std::vec::IntoIter<SharedPage>,
     read_page_count: usize,
@@ -27,11 +37,20 @@ struct Scan {
 
 impl Scan {
     /// Returns `None` if no key is at least `start`.
-    fn start(store: Arc<dyn RecordStore>, start: &[u8], read_page_count: usize) -> Option<Self> {
-        let mut later_pages = expect_read(store.read_pages(start, read_page_count)).into_iter();
+    fn start(
+        store: Arc<dyn RecordStore>,
+        start: &[u8],
+        end: Option<Arc<[u8]>>,
+        read_page_count: usize,
+    ) -> Option<Self> {
+        let pages = match &end {
+            Some(end) => store.read_range(start, end, read_page_count),
+            None => store.read_pages(start, read_page_count),
+        };
+        let mut later_pages = expect_read(pages).into_iter();
         let page = later_pages.next()?;
         let (Ok(index) | Err(index)) = page.find_key(start);
-        Some(Self { store, entry: Entry { page, index }, later_pages, read_page_count })
+        Some(Self { store, end, entry: Entry { page, index }, later_pages, read_page_count })
     }
 
     /// Returns false at the end, after which the position is invalid.
@@ -46,7 +65,9 @@ impl Scan {
         }
         let start = compute_next_key(self.entry.page.get_last_key());
         let page_count = (2 * self.read_page_count).min(MAX_READ_PAGES);
-        Self::start(self.store.clone(), &start, page_count).map(|scan| *self = scan).is_some()
+        Self::start(self.store.clone(), &start, self.end.take(), page_count)
+            .map(|scan| *self = scan)
+            .is_some()
     }
 }
 
@@ -86,7 +107,7 @@ impl Changes {
     pub fn new<'a>(sets: impl Iterator<Item = &'a ChangeSet>, start: &[u8]) -> Self {
         let start_scan = |age, map: &ByteMap, is_deletion| {
             let store = (map.len() > 0).then(|| Arc::new(map.clone()))?;
-            Some(ChangeScan { scan: Scan::start(store, start, 1)?, age, is_deletion })
+            Some(ChangeScan { scan: Scan::start(store, start, None, 1)?, age, is_deletion })
         };
         let scans = sets.enumerate().flat_map(|(age, set)| {
             [start_scan(age, &set.values, false), start_scan(age, &set.deletions, true)]
@@ -115,12 +136,14 @@ impl Changes {
     }
 
     /// Yields these changes, and the other entries of `base` from `start` on, where they begin too.
+    /// It may omit those of `base` from `end` on.
     pub fn apply_to_store(
         mut self,
         base: Arc<dyn RecordStore>,
         start: &[u8],
+        end: Arc<[u8]>,
     ) -> impl Iterator<Item = StoreChange> + use<> {
-        let mut base = Scan::start(base, start, 1);
+        let mut base = Scan::start(base, start, Some(end), 1);
         std::iter::from_fn(move || {
             let (change, is_consumed) = self.merge_next(base.as_ref().map(|scan| &scan.entry))?;
             base.take_if(|scan| is_consumed && !scan.advance());
