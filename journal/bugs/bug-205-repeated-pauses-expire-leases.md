@@ -12,3 +12,20 @@
 ## The final fix
 
 The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained. Its tests are `probes_at_once_after_a_pause`, `replaces_only_an_unanswered_connection_to_a_voter_that_was_paused` and `counts_no_pause_or_partition_toward_an_expiry`.
+
+## Without UDP
+
+With UDP blocked, nothing told an executor that a frozen voter ran again. Its connections waited for TCP's backoff, or for timeouts that double up to 9.6 s, and could miss every interval in which the voters ran.
+
+While its renewal is late, an executor now sends a *TCP probe* every 100 ms to one voter whose link is unanswered: a connection that it resets as soon as the host answers. An answer that follows a lost probe replaces the link.
+That costs at most ten SYNs a second per executor, and two per voter and executor.
+
+| Other option, not built | Reason |
+|---|---|
+| Shorter timeouts for connection attempts | A voter that 1,000 executors reconnect to, or a slow link, would never complete a handshake. |
+| A second connection on which only the voter sends | It needs 5,000 idle connections, and does not survive a restart. |
+| No expiry until the voters have run for 2 s without interruption | It is [bug 311](bug-311-repeated-outages-delay-revert.md). |
+
+`keeps_its_lease_without_udp_while_the_voters_run_only_briefly` has freezes of 0.7 to 4.9 s and runs of 150 and 300 ms, and fails with the injected bug `no-tcp-probe`.
+On real processes, `leases/repeated-ledger-freezes-without-udp` lost no lease in four runs before the fix either. Its longest wait was 47 s with freezes of 3 s, and is 10 s now.
+Intervals that are shorter than 100 ms and three round trips can still be missed.

@@ -50,6 +50,7 @@ impl Harness {
                         self.engine.handle_ledger_connected(0, [0; 16], self.now)
                     }
                     LedgerAction::Send(_, request) => self.handle_request(request),
+                    LedgerAction::SendTcpProbe { .. } => {}
                 }
             }
             if self.engine.get_deadline() > self.now {

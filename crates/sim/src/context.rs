@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use leasehold_consensus::Message;
 use leasehold_ledger_core::View;
-use leasehold_protocol::{Checkpoint, DelegationNumber, Height, LeaseId, SignedTransaction, Time};
+use leasehold_protocol::{
+    Checkpoint, DelegationNumber, Height, LeaseId, NodeIndex, SignedTransaction, Time,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -46,6 +48,10 @@ pub enum Input {
     UdpDatagram {
         from: ProcessIndex,
         datagram: Vec<u8>,
+    },
+    TcpAnswer {
+        voter: NodeIndex,
+        send_time: Time,
     },
     /// A payload may be ready at this end of the connection.
     Stream(ConnectionId, Side),

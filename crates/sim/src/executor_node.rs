@@ -218,6 +218,9 @@ impl ExecutorNode {
                         context.close_connection(old, Side::Client);
                     }
                 }
+                LedgerAction::SendTcpProbe { node, send_time } => {
+                    context.send_tcp_probe(self.process, node, send_time);
+                }
                 LedgerAction::Send(voter, request) => {
                     if let Some(connection) = self.voter_connections[usize::from(voter)] {
                         let stale_commit = self.observe_request(context, &request);

@@ -1,7 +1,8 @@
-//! The UDP datagrams between voters and executors.
+//! The UDP datagrams and TCP probes between voters and executors.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use leasehold_protocol::{NodeIndex, Time};
 use rand::Rng;
 
 use crate::cluster::{EXECUTORS, ProcessIndex};
@@ -19,6 +20,22 @@ pub fn get_udp_address(process: ProcessIndex) -> SocketAddr {
 }
 
 impl Context {
+    /// The host of a paused or stopped voter answers too. Behind a backlog or under delays, half of
+    /// the probes time out.
+    pub fn send_tcp_probe(&mut self, executor: ProcessIndex, voter: NodeIndex, send_time: Time) {
+        let is_delayed =
+            self.network.delay_fault_counts[executor] > 0 || self.has_ledger_backlog(executor);
+        if !self.network.are_connected(executor, voter.into()) || (is_delayed && self.rng.random())
+        {
+            return;
+        }
+        let mut time = self.now + self.draw_latency() + self.draw_latency();
+        if is_delayed {
+            time += self.draw_duration(0..800_000);
+        }
+        self.schedule_input(time, executor, Input::TcpAnswer { voter, send_time });
+    }
+
     /// A partition drops the datagram. Where other traffic suffers loss, delays or a backlog, it may
     /// be lost, reordered or duplicated.
     pub fn send_udp_datagram(&mut self, from: ProcessIndex, to: ProcessIndex, datagram: Vec<u8>) {

@@ -205,6 +205,9 @@ impl World {
             (Input::UdpDatagram { datagram, .. }, Program::Executor(node)) => {
                 node.engine.handle_ledger_datagram(&datagram, now);
             }
+            (Input::TcpAnswer { voter, send_time }, Program::Executor(node)) => {
+                node.engine.handle_tcp_answer(voter, send_time, now);
+            }
             (Input::Stream(connection, side), _) => {
                 while let Some(payload) = self.context.receive_payload(connection, side) {
                     self.handle_payload(index, connection, side, payload);

@@ -62,6 +62,11 @@ impl Engine {
         }
     }
 
+    /// `send_time` is that of the `LedgerAction::SendTcpProbe`.
+    pub fn handle_tcp_answer(&mut self, node: NodeIndex, send_time: Time, now: Time) {
+        self.voters.handle_tcp_answer(node, send_time, now);
+    }
+
     /// Returns a UDP datagram for the address of the last connection to the voter.
     pub fn poll_ledger_datagram(&mut self) -> Option<(NodeIndex, Vec<u8>)> {
         self.echoes.poll_datagram()

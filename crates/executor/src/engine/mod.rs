@@ -98,6 +98,12 @@ pub enum LedgerAction {
     /// Drops any connection to this voter, with its undelivered events, and opens another.
     Connect(NodeIndex),
     Send(NodeIndex, LedgerRequest),
+    /// Opens and closes a bare TCP connection, and calls `Engine::handle_tcp_answer` if the voter's
+    /// host accepts or refuses its first SYN.
+    SendTcpProbe {
+        node: NodeIndex,
+        send_time: Time,
+    },
 }
 
 /// One executor with at most one lease.

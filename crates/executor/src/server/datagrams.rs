@@ -28,6 +28,10 @@ impl Datagrams {
         Self { sockets: [None, None], addresses: vec![None; voter_count], is_readable: false }
     }
 
+    pub fn find_address(&self, node: NodeIndex) -> Option<SocketAddr> {
+        self.addresses[usize::from(node)]
+    }
+
     pub fn set_address(
         &mut self,
         node: NodeIndex,

@@ -435,6 +435,11 @@ impl EventLoop {
             self.links.set_segment_limit(self.context.engine.needs_small_packets(self.context.now));
             match action {
                 LedgerAction::Connect(node) => self.links.connect_voter(node),
+                LedgerAction::SendTcpProbe { node, send_time } => {
+                    if let Some(address) = self.datagrams.find_address(node) {
+                        self.links.send_tcp_probe(node, address, send_time);
+                    }
+                }
                 LedgerAction::Send(node, request) => {
                     if !self.links.send_request(node, request) {
                         self.context.engine.handle_ledger_disconnected(node);
@@ -472,6 +477,7 @@ impl EventLoop {
                 }
                 LinkEvent::Disconnected => engine.handle_ledger_disconnected(node),
             },
+            Event::TcpAnswer { node, send_time } => engine.handle_tcp_answer(node, send_time, *now),
             Event::StreamSocket { id, socket } => {
                 self.streams.handle_socket(id, socket, self.poll.registry(), &mut self.context);
             }

@@ -4,11 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use leasehold_config::ExecutorConfig;
 use leasehold_net::{ClientConnection, Connector, NodeIdentity, find_protocol_error, write_frame};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
-use leasehold_protocol::{ChainId, Error, NodeIndex};
+use leasehold_protocol::{ChainId, Error, NodeIndex, Time};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -18,6 +20,8 @@ use super::{Event, EventSender};
 
 /// Far above the requests of the blocks in which a commit is valid.
 const REQUEST_QUEUE_LENGTH: usize = 4096;
+/// Precedes the first retransmission of a SYN, which would add to the load of a slow link.
+const TCP_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub(super) enum LinkEvent {
     Connected { nonce: [u8; 16], peer_address: SocketAddr },
@@ -100,6 +104,19 @@ impl Links {
         let task = self.runtime.spawn(task.run_link(receiver)).abort_handle();
         self.links[usize::from(node)] =
             Some(Link { generation: self.last_generation, requests, task });
+    }
+
+    pub fn send_tcp_probe(&self, node: NodeIndex, address: SocketAddr, send_time: Time) {
+        let sender = self.sender.clone();
+        self.runtime.spawn(async move {
+            match tokio::time::timeout(TCP_PROBE_TIMEOUT, TcpStream::connect(address)).await? {
+                // A reset takes one packet, and leaves no socket in TIME_WAIT.
+                Ok(socket) => socket.set_zero_linger()?,
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {}
+                Err(error) => return Err(error),
+            }
+            sender.send_event(Event::TcpAnswer { node, send_time }).await
+        });
     }
 
     /// Returns false if the connection was dropped because its queue is full.

@@ -52,6 +52,10 @@ enum Event {
         generation: u64,
         event: LinkEvent,
     },
+    TcpAnswer {
+        node: NodeIndex,
+        send_time: leasehold_protocol::Time,
+    },
     StreamSocket {
         id: StreamId,
         socket: io::Result<std::net::TcpStream>,

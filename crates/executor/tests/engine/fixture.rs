@@ -292,6 +292,10 @@ impl Fixture {
         }
     }
 
+    fn is_reachable(&self, node: NodeIndex) -> bool {
+        !self.is_partitioned && !self.drops_responses && !self.cut_voters.contains(&node)
+    }
+
     fn exchange_messages(&mut self) {
         loop {
             while let Some((node, request)) = self.link.poll_request(self.now) {
@@ -303,14 +307,18 @@ impl Fixture {
                     self.link.reset_connection(node, self.now);
                     self.feed.take_if(|feed| feed.0 == node);
                     self.connect_attempts.push(node);
-                    if !self.is_partitioned
-                        && !self.drops_responses
-                        && !self.cut_voters.contains(&node)
-                    {
+                    if self.is_reachable(node) {
                         self.engine.handle_ledger_connected(node, [node as u8; 16], self.now);
                     }
                 }
-                LedgerAction::Send(..) if self.is_partitioned => {}
+                LedgerAction::SendTcpProbe { node, send_time } => {
+                    if self.is_reachable(node) {
+                        self.engine.handle_tcp_answer(node, send_time, self.now);
+                    }
+                }
+                LedgerAction::Send(node, _) if self.is_partitioned => {
+                    self.link.lose_request(node);
+                }
                 LedgerAction::Send(node, _) if self.stalled_voter == Some(node) => {}
                 LedgerAction::Send(node, _) if self.cut_voters.contains(&node) => {}
                 LedgerAction::Send(_, request)

@@ -28,6 +28,8 @@ pub struct Link {
     /// As under congestion, a connection stalls after this many responses above 1,000 bytes, and at
     /// one above 1,500.
     pub max_bulk_response_count: Option<usize>,
+    /// A request that a partition drops blocks its connection, as if every retransmission were lost.
+    pub loses_retransmissions: bool,
     bulk_response_counts: BTreeMap<NodeIndex, usize>,
     blocked_responders: BTreeSet<NodeIndex>,
     blocked_voters: BTreeSet<NodeIndex>,
@@ -63,6 +65,10 @@ impl Link {
             self.idle_time = self.idle_time.max(now) + Duration::from_secs_f64(seconds);
             self.requests.push_back((self.idle_time + self.delay, node, request));
         }
+    }
+
+    pub fn lose_request(&mut self, node: NodeIndex) {
+        self.blocked_voters.extend(self.loses_retransmissions.then_some(node));
     }
 
     /// Returns whether a response of `byte_count` bytes arrives.

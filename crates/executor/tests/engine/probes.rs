@@ -91,3 +91,35 @@ fn replaces_only_an_unanswered_connection_to_a_voter_that_was_paused() {
         );
     }
 }
+
+/// Bug 205. The voters' hosts drop packets during each freeze, and no UDP probe arrives.
+#[test]
+fn keeps_its_lease_without_udp_while_the_voters_run_only_briefly() {
+    for (freeze_ms, run_ms) in (700..5000).step_by(100).flat_map(|ms| [(ms, 150), (ms, 300)]) {
+        let mut fixture = Fixture::new();
+        let lease = fixture.get_lease();
+        fixture.link.loses_retransmissions = true;
+        for _ in 0..40 {
+            fixture.is_partitioned = true;
+            fixture.advance_time(Duration::from_millis(freeze_ms));
+            fixture.is_partitioned = false;
+            seal_block(std::slice::from_mut(&mut fixture), None);
+            fixture.advance_time(Duration::from_millis(run_ms));
+        }
+        assert!(
+            !fixture.state.has_lease_ended(lease.unwrap()),
+            "freezes of {freeze_ms} ms, runs of {run_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn replaces_no_link_to_a_paused_voter_whose_host_answers_every_tcp_probe() {
+    let mut fixture = Fixture::new();
+    fixture.link.max_request_bytes = Some(0);
+    fixture.advance_time(Duration::from_secs(10));
+    fixture.connect_attempts.clear();
+    // Each link's timeout has reached 9.6 s.
+    fixture.advance_time(Duration::from_secs(9));
+    assert!(fixture.connect_attempts.len() <= 5, "{:?}", fixture.connect_attempts);
+}

@@ -12,6 +12,8 @@ use leasehold_protocol::limits::{
 pub const PROBE_PERIOD: Duration = Duration::from_millis(200);
 /// Replaces `PROBE_PERIOD` while the feed delivers blocks, because probes load a slow link.
 pub const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
+/// While a renewal is late, one voter gets a TCP probe this often if its link is unanswered.
+pub const TCP_PROBE_PERIOD: Duration = Duration::from_millis(100);
 /// A silent link is replaced, because TCP's own retransmissions back off beyond a lease. An
 /// established one also gets the last round trip.
 pub const LINK_TIMEOUT: Duration = Duration::from_millis(1200);

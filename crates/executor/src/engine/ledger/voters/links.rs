@@ -49,6 +49,11 @@ impl Link {
         self.pending_since.is_some() || self.nonce.is_none()
     }
 
+    /// Returns when the unanswered status request or connection attempt began.
+    pub fn find_request_time(&self) -> Option<Time> {
+        self.status_request.map(|(time, _)| time).or(self.pending_since)
+    }
+
     /// Whether the voter lags, or has yet to answer a request that long preceded `request_time`.
     pub fn is_faulty(&self, request_time: Time) -> bool {
         self.is_lagging

@@ -9,6 +9,7 @@
 mod lease_feed;
 mod links;
 mod routing;
+mod tcp_probes;
 mod transfers;
 
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use lease_feed::LeaseFeed;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, LeaseId, NodeIndex, Query, SigningKey, Time};
 use links::{Links, ProbeStep};
+use tcp_probes::TcpProbes;
 use transfers::Transfers;
 
 use super::timers::{FEED_RETRY_DELAY, LIVE_PROBE_PERIOD, PROBE_PERIOD};
@@ -38,6 +40,7 @@ pub(in crate::engine) struct Voters {
     /// The greatest known height when the feed last resumed on a new source after missing several blocks.
     route_height: Height,
     probe_at: Time,
+    tcp_probes: TcpProbes,
     last_request_id: RequestId,
     actions: VecDeque<LedgerAction>,
 }
@@ -55,6 +58,7 @@ impl Voters {
             is_renewal_late: false,
             route_height: Height::ZERO,
             probe_at: Time::ZERO,
+            tcp_probes: TcpProbes::default(),
             last_request_id: 0,
             actions: VecDeque::new(),
         }
@@ -210,7 +214,9 @@ impl Voters {
     }
 
     pub fn get_deadline(&self) -> Time {
-        self.get_probe_deadline().min(self.get_backlog_deadline())
+        self.get_probe_deadline()
+            .min(self.get_backlog_deadline())
+            .min(self.get_tcp_probe_deadline())
     }
 
     fn get_backlog_deadline(&self) -> Time {
@@ -235,6 +241,7 @@ impl Voters {
 
     pub fn run_timers(&mut self, now: Time) {
         self.links.detect_pause(now);
+        self.send_tcp_probe(now);
         if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
             self.record_late_upload(now);
             self.replace_link(node, now);
