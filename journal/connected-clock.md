@@ -53,8 +53,8 @@ Five runs of each case, on a host with a load average above 100 on 32 cores. The
 ## What remains
 
 - The bound is the TTL and two blocks, so blocks above 4.5 s exceed it. A new leader knows no arrival times, so it waits for the elapsed height, which adds up to two more blocks.
-- The clock is in memory, so repeated outages reset it ([bug 311](bugs/bug-311-repeated-outages-delay-revert.md)).
+- A restart of all voters loses up to 2 s of silence, once ([bug 311](bugs/bug-311-repeated-outages-delay-revert.md)).
 - With slow blocks, an executor that gets status answers but no commit through expires only by height.
-- With UDP blocked, repeated freezes can still expire a lease (bug 205). `LeaseholdProbesBlocked` fires only if no voter's probes arrive.
+- With UDP blocked, [TCP probes](bugs/bug-205-repeated-pauses-expire-leases.md#without-udp) detect the end of a pause. `LeaseholdProbesBlocked` fires only if no voter's probes arrive.
 - A restarted voter probes an executor only once that has reconnected, which it does when its feed stalls.
 - The simulator's connections have no retransmission backoff, so only scripted tests and the case cover the replacement of a connection after a pause.

@@ -28,7 +28,7 @@ mod view;
 pub use builder::CpuClock;
 pub use class::{Class, PerClass};
 pub use leader::Step;
-pub use liveness::{Liveness, LivenessMonitor, LivenessOutput};
+pub use liveness::{LIVENESS_RECORD_VERSION, Liveness, LivenessMonitor, LivenessOutput};
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use peer_message::is_relayed_submission;
 pub use sequencer::Sequencer;

@@ -11,6 +11,7 @@ mod first_state;
 mod handle;
 mod http;
 mod last_principals;
+mod liveness_file;
 mod liveness_thread;
 mod merger;
 mod metrics;

@@ -5,10 +5,13 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
+use crossbeam_channel::Sender;
 use leasehold_os::read_clock;
 use leasehold_protocol::wire::MAX_DATAGRAM_BYTES;
 
 use crate::NodeHandle;
+use crate::liveness_file::start_writer;
 
 /// A tick that is later than this would stop the connected clock.
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(20);
@@ -18,12 +21,14 @@ pub(crate) fn start_liveness_thread(node: NodeHandle, address: SocketAddr) -> an
         .with_context(|| format!("cannot listen on UDP address {address}"))?;
     socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
     socket.set_write_timeout(Some(RECEIVE_TIMEOUT))?;
+    let records = start_writer(&node.get_config().data_dir, node.get_chain_id())
+        .context("cannot open the file `liveness` in the data directory")?;
     let builder = std::thread::Builder::new().name("liveness".to_owned());
-    builder.spawn(move || run_liveness(&node, &socket))?;
+    builder.spawn(move || run_liveness(&node, &socket, &records))?;
     Ok(())
 }
 
-fn run_liveness(node: &NodeHandle, socket: &UdpSocket) {
+fn run_liveness(node: &NodeHandle, socket: &UdpSocket, records: &Sender<Bytes>) {
     leasehold_os::mark_interactive();
     let (liveness, metrics) = (node.get_view().liveness.clone(), &node.0.metrics);
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
@@ -40,6 +45,9 @@ fn run_liveness(node: &NodeHandle, socket: &UdpSocket) {
         let output = liveness.lock_monitor().handle_timeout(read_clock(), &view);
         if let Some(gossip) = output.gossip {
             node.0.replication.send_gossip(gossip);
+        }
+        if let Some(record) = output.record {
+            records.send(record).expect("the writer's thread does not end");
         }
         // The probes that a full socket does not take are lost, like any others.
         let is_socket_full = |(address, probe): &(SocketAddr, Vec<u8>)| {

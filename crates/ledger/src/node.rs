@@ -26,6 +26,7 @@ use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::last_principals::record_principals;
+use crate::liveness_file::read_record;
 use crate::liveness_thread::start_liveness_thread;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
@@ -70,6 +71,10 @@ pub fn run_ledger(
     let (digest_file, recorded_digests) =
         DigestFile::open(&config.data_dir, first_state_hash, !storage.is_empty())?;
     sequencer.expect_digests(&recorded_digests);
+    if let Some(record) = read_record(&config.data_dir, genesis.chain_id, !storage.is_empty()) {
+        let liveness = &sequencer.get_view().liveness;
+        liveness.lock_monitor().restore_record(leasehold_os::read_clock(), &record);
+    }
     sequencer.set_cpu_clock(leasehold_os::read_thread_clock);
 
     let core_count = thread::available_parallelism()?.get();

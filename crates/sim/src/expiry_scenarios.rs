@@ -15,12 +15,18 @@ const START_DURATION: Duration = Duration::from_secs(12);
 /// The usual checks allow no revert meanwhile.
 const HEALTHY_DURATION: Duration = Duration::from_secs(20);
 const FAULT_DURATION: Duration = Duration::from_secs(16);
+const OUTAGE_COUNT: u32 = 30;
 /// A checkpoint with such a record needs a credit.
 const LARGE_RECORD_BYTES: usize = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ExecutorFailure {
     Kill,
+    /// All voters then restart after each block. With `has_blockless_intervals` they also restart
+    /// during every second election.
+    KillAmidOutages {
+        has_blockless_intervals: bool,
+    },
     /// It keeps running and serving its clients, so only its self-fence protects P2.
     CutFromLedger,
     /// It revokes its matches, and lacks the credit to return them.
@@ -68,7 +74,9 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
         }
     };
     match scenario.failure {
-        ExecutorFailure::Kill => run.world.stop_process(executor),
+        ExecutorFailure::Kill | ExecutorFailure::KillAmidOutages { .. } => {
+            run.world.stop_process(executor)
+        }
         ExecutorFailure::CutFromLedger => {}
         ExecutorFailure::CutFromClients => {
             run.world.context.network.credit_fault_counts[executor] = 1
@@ -89,7 +97,12 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
         cut_executor(&mut run, VOTERS);
         run.world.context.checker.record_executor_fault(executor);
     }
-    run.run_for(FAULT_DURATION);
+    match scenario.failure {
+        ExecutorFailure::KillAmidOutages { has_blockless_intervals } => {
+            repeat_outages(&mut run, has_blockless_intervals);
+        }
+        _ => run.run_for(FAULT_DURATION),
+    }
 
     let context = &mut run.world.context;
     context.disk_latencies.fill(NORMAL_DISK_LATENCY);
@@ -97,4 +110,16 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
     links.into_iter().for_each(|(from, to)| context.unblock_link(from, to));
     run.world.start_process(executor);
     run.finish().counters
+}
+
+fn repeat_outages(run: &mut Run, has_blockless_intervals: bool) {
+    for index in 0..OUTAGE_COUNT {
+        let height = run.world.context.checker.get_height();
+        let is_short = has_blockless_intervals && index % 2 == 1;
+        let timeout = if is_short { Duration::from_millis(900) } else { FAULT_DURATION };
+        run.run_until(timeout, |context| context.checker.get_height() > height);
+        VOTERS.for_each(|voter| run.world.stop_process(voter));
+        run.run_for(Duration::from_millis(300));
+        VOTERS.for_each(|voter| run.world.start_process(voter));
+    }
 }

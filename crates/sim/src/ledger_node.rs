@@ -49,12 +49,14 @@ pub struct Disk {
     pub log: MemoryDisk,
     pub snapshot: Option<SnapshotFile>,
     digests: Vec<AgreedDigest>,
+    liveness_record: Vec<u8>,
 }
 
 pub enum NodeTask {
     /// This many of the unsynced writes are now synced.
     Sync(usize),
     RecordDigests(Vec<AgreedDigest>),
+    RecordLiveness(Vec<u8>),
     Load(LogIndex, LogIndex),
     Deliver,
     WriteSnapshot(SnapshotFile),
@@ -114,6 +116,7 @@ impl LedgerNode {
         let mut sequencer = Sequencer::new(&format!("ledger-{process}"), node, position, state);
         sequencer.restrict_versions(context.draw_release(process));
         sequencer.expect_digests(&disk.digests);
+        sequencer.get_view().liveness.lock_monitor().restore_record(now, &disk.liveness_record);
         Self {
             process,
             incarnation,
@@ -194,6 +197,9 @@ impl LedgerNode {
         let view = self.sequencer.get_view();
         let output = view.liveness.lock_monitor().handle_timeout(now, view);
         output.gossip.iter().for_each(|gossip| self.consensus.send_gossip(gossip));
+        if let Some(record) = output.record {
+            self.schedule_disk_task(context, NodeTask::RecordLiveness(record.into()));
+        }
         for (address, probe) in output.probes {
             context.send_udp_datagram(self.process, address.port().into(), probe);
         }
@@ -283,6 +289,7 @@ impl LedgerNode {
                 self.disk.digests = digests;
                 self.consensus.handle_digests_recorded(now);
             }
+            NodeTask::RecordLiveness(record) => self.disk.liveness_record = record,
             NodeTask::Load(first, last) => {
                 self.consensus.handle_loaded(now, first, self.disk.log.read_entries(first, last));
             }

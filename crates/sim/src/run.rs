@@ -211,7 +211,6 @@ impl Run {
         self.check_locked_time(LedgerSample {
             available_time,
             block_age: self.block_age,
-            is_available,
             has_advanced,
             election_count: context.checker.get_election_count(),
             is_electing: self.world.find_current_leader().is_none(),

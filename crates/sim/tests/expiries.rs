@@ -51,3 +51,15 @@ fn ends_no_revoke_before_the_self_fence_of_an_executor_that_missed_it() {
         );
     }
 }
+
+/// Bug 311.
+#[test]
+fn expires_only_the_failed_executors_lease_while_all_voters_restart_repeatedly() {
+    for seed in 0..8 {
+        let failure = ExecutorFailure::KillAmidOutages { has_blockless_intervals: seed % 2 == 1 };
+        let scenario =
+            ExpiryScenario { max_sync: Duration::from_millis(10), blocks_udp: seed >= 4, failure };
+        let counters = run_expiry_scenario(seed, scenario);
+        assert_eq!(counters.get("lease.expired_by_time"), Some(&1), "{scenario:?}");
+    }
+}

@@ -1,5 +1,5 @@
-// P4: an executor is killed. After every new block all voters are killed and restarted, which resets their connected
-// clock. The records must be writable within 15 s of the time in which three voters have recovered.
+// P4: an executor is killed. After every new block all voters are killed and restarted.
+// The records must be writable within 15 s of the time in which three voters have recovered.
 // --control restarts no voter.
 import { isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

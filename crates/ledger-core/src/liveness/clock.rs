@@ -38,6 +38,14 @@ impl ConnectedClock {
         }
     }
 
+    pub fn restore(reading: Duration, settled_at: Duration) -> Self {
+        Self { reading, settled_at, ..Self::new() }
+    }
+
+    pub fn get_settled_at(&self) -> Duration {
+        self.settled_at
+    }
+
     pub fn get_reading(&self) -> Duration {
         self.reading
     }

@@ -7,6 +7,7 @@
 
 mod clock;
 mod probes;
+mod record;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -19,6 +20,8 @@ use leasehold_protocol::limits::{BLOCK_TIME, MAX_LEASE_TTL_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::wire::{ProbeKey, decode_value, encode_value};
 use leasehold_protocol::{Height, LeaseId, NodeIndex, Time};
 use probes::Prober;
+pub use record::LIVENESS_RECORD_VERSION;
+use record::Recorder;
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -48,13 +51,15 @@ pub struct LivenessOutput {
     pub gossip: Option<Bytes>,
     /// From the UDP socket at the node's address for clients.
     pub probes: Vec<(SocketAddr, Vec<u8>)>,
+    /// Replaces the one on the disk, for `LivenessMonitor::restore_record`. Nothing waits for it.
+    pub record: Option<Bytes>,
 }
 
 struct Publication {
     height: Height,
-    /// The monotonic and the connected clock when this voter had published the height.
-    time: Time,
-    clock: Duration,
+    /// The monotonic and the connected clock one TTL after this voter had published the height.
+    end_time: Time,
+    end_clock: Duration,
 }
 
 /// One node's monitor, which its sessions, its block builder and its driver share.
@@ -70,6 +75,7 @@ impl Liveness {
             publications: VecDeque::new(),
             elapsed_height: Height::ZERO,
             prober: Prober::default(),
+            recorder: Recorder::default(),
             next_gossiped_lease: LeaseId(0),
             tick_at: if usize::from(node) < VOTER_COUNT { Time::ZERO } else { Time::MAX },
             falsely_suspected_lease: None,
@@ -90,6 +96,7 @@ pub struct LivenessMonitor {
     publications: VecDeque<Publication>,
     elapsed_height: Height,
     prober: Prober,
+    recorder: Recorder,
     next_gossiped_lease: LeaseId,
     tick_at: Time,
     falsely_suspected_lease: Option<LeaseId>,
@@ -123,17 +130,19 @@ impl LivenessMonitor {
         LivenessOutput {
             gossip: Some(encode_value(&self.create_gossip(now)).into()),
             probes: self.prober.take_due_probes(now, view, (clock, self.clock.pause_count)),
+            record: self.take_due_record(now),
         }
     }
 
     fn update_elapsed_height(&mut self, now: Time, view: &View) {
         let (height, clock) = (view.get_height(), self.clock.get_reading());
-        if height > self.publications.back().map_or(self.elapsed_height, |last| last.height) {
-            self.publications.push_back(Publication { height, time: now, clock });
-        }
         let ttl = view.state.get_parameters().get_lease_ttl();
+        let (end_time, end_clock) = (now + ttl, clock + ttl);
+        if height > self.publications.back().map_or(self.elapsed_height, |last| last.height) {
+            self.publications.push_back(Publication { height, end_time, end_clock });
+        }
         let has_elapsed =
-            |first: &mut Publication| now - first.time >= ttl && clock - first.clock >= ttl;
+            |first: &mut Publication| now >= first.end_time && clock >= first.end_clock;
         while let Some(publication) = self.publications.pop_front_if(has_elapsed) {
             self.elapsed_height = self.elapsed_height.max(publication.height);
         }
@@ -195,8 +204,11 @@ impl LivenessMonitor {
     }
 
     fn raise_contact(&mut self, lease: LeaseId, clock: Duration) {
-        let contact = self.contacts.entry(lease).or_default();
-        *contact = clock.min(self.clock.get_reading()).max(*contact);
+        let reading = self.clock.get_reading();
+        // A lease that a settled voter does not know is new, whatever a peer's old record says.
+        let first_contact = if self.clock.is_settled() { reading } else { Duration::ZERO };
+        let contact = self.contacts.entry(lease).or_insert(first_contact);
+        *contact = clock.min(reading).max(*contact);
     }
 
     pub(crate) fn is_silent(&self, lease: LeaseId, ttl: Duration) -> bool {

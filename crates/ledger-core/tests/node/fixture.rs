@@ -1,5 +1,6 @@
 //! A sequencer with its sessions, a virtual clock, and a log that commits on request.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -76,6 +77,8 @@ pub struct Node {
     /// Whether gossip passes from the first voter to the second.
     pub is_link_open: fn(NodeIndex, NodeIndex) -> bool,
     pub probes: Vec<(SocketAddr, Vec<u8>)>,
+    /// The last `LivenessOutput::record` of each voter.
+    pub liveness_records: BTreeMap<NodeIndex, Bytes>,
     nonce: u64,
 }
 
@@ -116,6 +119,7 @@ impl Node {
             peers: Vec::new(),
             is_link_open: |_, _| true,
             probes: Vec::new(),
+            liveness_records: BTreeMap::new(),
             nonce: 0,
         }
     }
@@ -305,6 +309,7 @@ impl Node {
             for view in views {
                 let output = view.liveness.lock_monitor().handle_timeout(self.now, view);
                 self.probes.extend(output.probes);
+                self.liveness_records.extend(output.record.map(|record| (view.node, record)));
                 for receiver in views.iter().filter(|receiver| receiver.node != view.node) {
                     if let Some(gossip) = &output.gossip
                         && (self.is_link_open)(view.node, receiver.node)

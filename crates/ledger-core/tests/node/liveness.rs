@@ -1,9 +1,10 @@
 //! The expiry of leases by the connected clock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_consensus::Event;
 use leasehold_ledger_core::View;
 use leasehold_protocol::limits::BLOCK_TIME;
@@ -300,6 +301,53 @@ fn keeps_the_silence_of_a_lease_across_restarts_of_the_other_voters() {
     }
     while run_slow_block(&mut node, lease, 0) {}
     assert!(node.now - start_time < TTL + Duration::from_secs(1), "{:?}", node.now - start_time);
+}
+
+/// Returns voter 0 after a restart of all five, with a chain that has the same lease, renewed at `height`.
+fn restart_cluster(records: &BTreeMap<NodeIndex, Bytes>, height: Height) -> Node {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    while node.get_view().get_height() < height {
+        node.send_renewal(lease);
+        node.run_block();
+    }
+    node.peers = (1..5).map(start_peer).collect();
+    for view in node.peers.iter().chain([&node.get_view()]) {
+        view.liveness.lock_monitor().restore_record(node.now, &records[&view.node]);
+    }
+    node.win_election();
+    node
+}
+
+/// Bug 311.
+#[test]
+fn keeps_the_silence_and_the_self_fence_of_a_lease_across_a_restart_of_all_voters() {
+    let (mut node, lease) = start_cluster();
+    run_for(&mut node, 4000);
+    let mut node = restart_cluster(&node.liveness_records, node.get_view().get_height());
+    let start_time = node.now;
+    while run_slow_block(&mut node, lease, 0) {}
+    let delay_ms = (node.now - start_time).as_millis();
+    assert!((2000..3000).contains(&delay_ms), "{delay_ms} ms");
+}
+
+#[test]
+fn writes_no_record_in_the_steady_state_and_takes_no_silence_from_an_old_one() {
+    let (mut node, lease) = start_cluster();
+    let old_record = node.liveness_records[&1].clone();
+    let run_renewed_blocks = |node: &mut Node| {
+        for _ in 0..40 {
+            node.send_renewal(lease);
+            node.run_block();
+        }
+    };
+    run_renewed_blocks(&mut node);
+    let mut records = std::mem::take(&mut node.liveness_records);
+    run_renewed_blocks(&mut node);
+    assert!(node.liveness_records.is_empty());
+    records.extend([(0, old_record.clone()), (1, old_record)]);
+    let mut node = restart_cluster(&records, Height(9));
+    assert!((0..5).all(|_| run_slow_block(&mut node, lease, 1000)));
 }
 
 #[test]

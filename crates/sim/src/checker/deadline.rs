@@ -14,7 +14,6 @@ pub struct LedgerSample {
     pub available_time: Duration,
     /// The available time since the last block.
     pub block_age: Duration,
-    pub is_available: bool,
     pub has_advanced: bool,
     /// The elections of the run that have a winner.
     pub election_count: usize,
@@ -70,7 +69,6 @@ mod tests {
             |(available_ms, election_count, is_electing): (_, _, bool)| LedgerSample {
                 available_time: Duration::from_millis(available_ms),
                 block_age: Duration::ZERO,
-                is_available: true,
                 has_advanced: !is_electing,
                 election_count,
                 is_electing,

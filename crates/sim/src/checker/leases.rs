@@ -47,8 +47,7 @@ struct Silence {
     deadline: Deadline,
     /// The least time that was left until the limit.
     min_margin: Duration,
-    /// Counts every election, because an expiry, unlike a reservation, does not count blocks. An
-    /// outage resets it (bug 311).
+    /// Counts every election, because an expiry, unlike a reservation, does not count blocks.
     live_time: Duration,
 }
 
@@ -220,9 +219,7 @@ impl Checker {
             let is_live = !self.get_state().has_lease_ended(lease);
             let Silence { deadline, min_margin, live_time } =
                 self.leases.silences.entry(lease).or_insert(new);
-            if !sample.is_available {
-                *live_time = Duration::ZERO;
-            } else if is_live && sample.block_age <= MAX_BLOCK_TIME {
+            if is_live && sample.block_age <= MAX_BLOCK_TIME {
                 *live_time += sample.available_time;
             }
             assert!(
