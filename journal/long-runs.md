@@ -23,7 +23,7 @@ All ran on one 32-core machine beside other work, at load averages of 10 to 130.
 
 | Simulator | Commit | Result |
 |---|---|---|
-| 3,850 seeds from 5000000 | `838fd3e8` | 2 fail, and both are [open](open-work.md): 5003546 (P6) and 5001154 (P5) |
+| 3,850 seeds from 5000000 | `838fd3e8` | 2 fail: 5003546 ([bug 321](bugs/bug-321-revoke-reverts-protected-match.md)) and 5001154 ([bug 322](bugs/bug-322-deferred-read-withholds-ping.md)) |
 | 24 seeds from 1, with `ledger_kill`, `ledger_power` and `executor_kill` | `838fd3e8` | Pass. Bug 311 stays open. |
 | 700 seeds from 5004000 | `838fd3e8` with the two corrected checks below | Pass |
 | 300 seeds from 5200000, with `executor_outage`, `cut_from_clients`, `client_outage`, `out_of_memory`, `executor_slow_link`, `executor_kill` and `false_suspicion` | The same | Pass |

@@ -4,9 +4,6 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 ## Defects and limits
 
-- Bug 321: a primary's fault alone can revert a revoked delegation that has a healthy standby (P6): seed 5003546 of `838fd3e8`. Six variants on real processes, with two executors and four matches, did not show it. Its large packets to the voters are lost, and its renewals pass.
-  Its echoes block each new route (the first [lead](#leads)), so it gets no credit and sends no final checkpoint. Only a commit that is uploading slowly starts a handover (`list_slow_revoked`), so the owner's revoke reaches its deadline.
-  Echoes could start small packets, or a revoked delegation without a credit could hand over, unless the ledger is overloaded.
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
@@ -50,10 +47,7 @@ Steps 1 to 6 must land together, since there is to be one storage path. Commit `
 Read or seen once, without a case.
 
 - `leases/slowdown-with-deep-queue-costs-lease` (bug 245) failed its one run on `31e8d11f`, beside other cases. All 8 matches were recovered and nothing rolled back, but the last transactions got `overloaded`, after a wait of 202 s.
-- If an executor's large packets are lost while it suspects a standby, its echo blocks each new route to the ledger and starts no small packets, so even small checkpoints stall ([uploads](resumable-uploads.md#what-remains)).
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
-- An executor revoked a delegation 0.5 s after its writer had reopened a channel (P5): seed 5001154 of `838fd3e8`. After a cut of 8 s the client withholds its first ping until the link is served (`withholds_ping`).
-  Its read got no answer, probably because the delegation was waiting for a credit to move, so the ping followed the open by 0.8 s. The check counts a path from the open, and the executor from the ping. The run stops before a withdrawal could show.
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
 - A standby attaches after 20 s without its programs, and anonymous partial frames delay large requests. Both are documented limits. A client with a new address per connection can fill its IPv6 /64's share.
@@ -89,7 +83,7 @@ Read or seen once, without a case.
 - Its checker has [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
 - The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
-- [Recovery](recovery.md) may have made these unnecessary: `Urgency::Silent`, `UploadPriority::Deadline`, `withdraw_mixed`, `list_slow_revoked` and the deferral of copies. `scripts/check-congestion` has not been run without them.
+- [Recovery](recovery.md) may have made these unnecessary: `Urgency::Silent`, `UploadPriority::Deadline`, `withdraw_mixed` and the deferral of copies. `scripts/check-congestion` has not been run without them.
 - `counts_no_pause_or_partition_toward_an_expiry` allows two blocks for three partitions, because the connected clock runs for 400 ms into each. No test has a partition in every block.
 - `liveness.rs` models time spent executing as a late seal. It cannot show that the driver runs the monitor outside the sequencer's thread.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.

@@ -43,7 +43,7 @@ The later revoke alone removes every revert, and the uploads supply the progress
 ## What remains
 
 Finding a route past a dropped packet takes 2 to 3 s, and the deadline of a revoke is 6 s. In 2 of 1,000 seeds an owner's revoke reverted under that fault: once with an election,
-and once because the standby monitor's large echo blocked each new route. P5 allows that, so the checker excuses it while a dropped packet blocks a connection. It excuses no lost lease and no revoke.
+and once because the standby monitor's large echo blocked each new route. The second became [bug 321](bugs/bug-321-revoke-reverts-protected-match.md).
 
 ## What it replaced
 

@@ -268,7 +268,7 @@ impl Leader {
         for (index, Allotment { connection, write_count, large_write_count }) in (0..).zip(credits)
         {
             // A credit of few writes cannot be spread, so the deadlines of those are spread instead.
-            let stagger = max_stagger * index / credit_count / write_count;
+            let stagger = max_stagger * index / credit_count / write_count.max(1);
             let response = LedgerResponse::WriteCredit(WriteCredit {
                 height,
                 write_count,

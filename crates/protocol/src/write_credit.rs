@@ -105,7 +105,8 @@ pub struct DemandBucket {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteCredit {
     pub height: Height,
-    /// Each commit counts with its cost outside a bundle. A renewal needs no credit.
+    /// Each commit counts with its cost outside a bundle. A renewal needs no credit. 0 says that
+    /// the leader has the demand of revoked delegations, and no room for it.
     pub write_count: u32,
     /// The part of `write_count` that small checkpoints get only if large ones leave it.
     pub large_write_count: u32,

@@ -145,9 +145,12 @@ impl ExecutorNode {
             (Payload::Accept(nonce), Some(voter), _) => {
                 self.engine.handle_ledger_connected(voter, nonce, now);
             }
-            (Payload::Response(LedgerResponse::WriteCredit(_)), ..)
-                if context.network.credit_fault_counts[self.process] > 0 => {}
             (Payload::Response(mut response), Some(voter), _) => {
+                if let LedgerResponse::WriteCredit(credit) = &mut response
+                    && context.network.credit_fault_counts[self.process] > 0
+                {
+                    (credit.write_count, credit.large_write_count) = (0, 0);
+                }
                 context.restore_commit_ids(&mut response);
                 context.write_trace(self.process, format_args!("<- {voter} {response:?}"));
                 self.engine.handle_ledger_response(voter, response, now);

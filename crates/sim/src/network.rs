@@ -74,7 +74,7 @@ pub struct Network {
     pub delay_fault_counts: [u32; PROCESS_COUNT],
     /// The number of faults that congest each client's connections to the executors.
     pub congestion_fault_counts: [u32; PROCESS_COUNT],
-    /// The number of faults that drop the credits for each executor.
+    /// The number of faults that reduce the credits for each executor to 0, as an overload does.
     pub credit_fault_counts: [u32; PROCESS_COUNT],
     pub bandwidth: Bandwidth,
     pub packet_filter: PacketFilter,

@@ -113,7 +113,10 @@ impl Engine {
                 self.voters.continue_transfers(now);
             }
             LedgerResponse::WriteCredit(credit) => {
-                if let Some((checkpointer, mut context)) = self.borrow_checkpointer(now) {
+                self.hand_backs.credit_height = self.hand_backs.credit_height.max(credit.height);
+                if credit.write_count > 0
+                    && let Some((checkpointer, mut context)) = self.borrow_checkpointer(now)
+                {
                     checkpointer.accept_credit(&mut context, credit);
                 }
             }
@@ -125,6 +128,7 @@ impl Engine {
                     now,
                 ) {
                     self.delegations.set_budget(parameters.budget);
+                    self.hand_backs.ttl_blocks = parameters.lease_ttl_blocks;
                     self.delegations.schedule.max_round_s = parameters.max_checkpoint_interval_s;
                 }
             }
@@ -135,6 +139,7 @@ impl Engine {
                 self.update_standby(now, |standby, _| standby.record_ping_answer(id));
             }
             LedgerResponse::Answer { id, answer: Answer::Echo(_), .. } => {
+                self.voters.record_answer(node, id, now);
                 self.update_standby(now, |standby, _| standby.record_echo(id));
             }
             LedgerResponse::Answer { id, height, answer: Answer::Group(report) } => {
@@ -323,11 +328,11 @@ impl Engine {
             }
             LeaseEvent::Revoked(number) => {
                 self.automatic_revokes.remove_revoke(number);
-                self.start_revocation(number);
+                self.start_revocation(number, height);
             }
             LeaseEvent::RevokedAutomatically { number, height } => {
                 self.automatic_revokes.insert_revoke(number, height, now);
-                self.start_revocation(number);
+                self.start_revocation(number, height);
             }
             LeaseEvent::RevokeWithdrawn(number) => self.complete_withdrawal(height, number),
             LeaseEvent::Ended { number, end } => {
@@ -423,6 +428,7 @@ impl Engine {
             self.revoke_lost_members(height, now);
             self.check_writers(now);
             self.prioritize_uploads(now);
+            self.plan_handovers(height, now);
             self.end_stalled_delegations(now);
             self.end_stalled_loads(height, now);
             self.send_declines(height);

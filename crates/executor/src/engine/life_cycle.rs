@@ -66,6 +66,7 @@ impl Engine {
         self.start_load(height, member.notice);
         if member.is_revoked {
             self.voters.transfers.loader.mark_revoked(member.notice.number);
+            self.hand_backs.insert_revoke(member.notice.number, height);
         }
         // The replica's reference keeps the program compiled until the match has its own.
         if let Some(ReplicaMember { state, timer, modules: _modules }) = replica {
@@ -151,6 +152,7 @@ impl Engine {
         self.voters.transfers.loader.cancel_load(number);
         self.standby.groups.lost.remove_member(number);
         self.automatic_revokes.remove_revoke(number);
+        self.hand_backs.remove_revoke(number);
         let index = self.delegations.find_index(number)?;
         self.channels.close_delegation(&mut self.delegations, index, reason);
         let delegation = self.delegations.remove(index);

@@ -8,6 +8,7 @@
 //! | `Turn` | One connection's requests, while they are handled |
 //! | `Standby` | The groups that this executor leads, and its replicas of others |
 //! | `UnreachableReports`, `AutomaticRevokes` | The delegations whose writers cannot reach this executor, before and after their revoke |
+//! | `HandBacks` | The progress of each revoked delegation, without which its standby takes over |
 //! | `Recoveries` | The frozen state of reverted delegations |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
@@ -21,6 +22,7 @@ mod checkpoints;
 mod clients;
 mod events;
 mod failover;
+mod hand_backs;
 mod ledger;
 mod life_cycle;
 mod programs;
@@ -49,6 +51,7 @@ pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
 use self::clients::channels::Channels;
 use self::clients::connection::Connection;
 pub use self::clients::connection::ConnectionId;
+use self::hand_backs::HandBacks;
 use self::ledger::echoes::Echoes;
 use self::ledger::feed::Feed;
 use self::ledger::lease::LeaseKeeper;
@@ -134,6 +137,7 @@ pub struct Engine {
     programs: Programs,
     unreachable: UnreachableReports,
     automatic_revokes: AutomaticRevokes,
+    hand_backs: HandBacks,
     recoveries: Recoveries,
     transition: Transition,
     counters: Counters,
@@ -155,6 +159,7 @@ impl Engine {
             channels: Channels::new(config.chain_id),
             unreachable: UnreachableReports::default(),
             automatic_revokes: AutomaticRevokes::default(),
+            hand_backs: HandBacks::default(),
             recoveries: Recoveries::default(),
             standby: Standby::default(),
             programs: Programs::new(match config.is_simulated {

@@ -28,8 +28,6 @@ use super::withdrawals::MAX_CONTACT_AGE;
 const REVOKE_VALIDITY_BLOCKS: u64 = MAX_LEASE_TTL_BLOCKS;
 /// A delegation that stalls sooner after its promotion may have stalled on its other executor too.
 const MIN_HANDOVER_AGE: Duration = Duration::from_secs(60);
-/// A longer upload would miss a revoke's deadline of 6 s, which the standby's link may still meet.
-const MAX_UPLOAD_TIME: Duration = Duration::from_secs(5);
 /// The final checkpoint needs no addition, so it usually ends the delegation sooner.
 const ADDITION_STALL_BLOCKS: u64 = 20;
 /// A promoted delegation is served while its base loads, and a revoke would revert its transactions.
@@ -70,10 +68,6 @@ impl Engine {
         let refused = refused.into_iter().filter_map(|it| self.delegations.find_index(it));
         let cause = "the ledger refuses the checkpoints of these delegations";
         self.send_revokes(refused.collect(), cause, false, now);
-        let Self { checkpointer, voters, delegations, .. } = self;
-        for index in checkpointer.commits.list_slow_revoked(voters, delegations, MAX_UPLOAD_TIME) {
-            self.request_handover(index, now);
-        }
         let mut indexes = Vec::new();
         for (number, action) in stalled {
             let Some(index) = self.delegations.find_index(number) else { continue };

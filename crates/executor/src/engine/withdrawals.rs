@@ -83,8 +83,9 @@ impl Batch {
 }
 
 impl Engine {
-    /// Handles a revoke in the feed, which is automatic if `automatic_revokes` has it.
-    pub(super) fn start_revocation(&mut self, number: DelegationNumber) {
+    /// Handles a revoke in the block at `height`, which is automatic if `automatic_revokes` has it.
+    pub(super) fn start_revocation(&mut self, number: DelegationNumber, height: Height) {
+        self.hand_backs.insert_revoke(number, height);
         let has_additions = self.voters.transfers.loader.mark_revoked(number);
         self.standby.groups.lost.record_revoke(number);
         self.unreachable.remove_report(number);
@@ -106,6 +107,7 @@ impl Engine {
     /// Handles a withdrawal in the block at `height`. It may be one that this executor no longer wants.
     pub(super) fn complete_withdrawal(&mut self, height: Height, number: DelegationNumber) {
         self.automatic_revokes.remove_revoke(number);
+        self.hand_backs.remove_revoke(number);
         self.voters.transfers.loader.clear_revoked(number);
         self.standby.groups.lost.record_withdrawal(number, height);
         if let Some(index) = self.delegations.find_index(number) {

@@ -37,6 +37,8 @@ pub struct Fixture {
     /// The writes that the executor is granted for each block.
     pub credit: u32,
     pub large_credit: u32,
+    /// No credit arrives, not even one of 0 writes.
+    pub drops_credits: bool,
     pub execution_time_us: u32,
     /// The executor's messages are lost in both directions.
     pub is_partitioned: bool,
@@ -136,6 +138,7 @@ impl Fixture {
             leader: 2,
             credit: 400,
             large_credit: 0,
+            drops_credits: false,
             execution_time_us: 0,
             is_partitioned: false,
             drops_responses: false,
@@ -263,7 +266,9 @@ impl Fixture {
             deadline_in_us: 140_000,
             execution_time_us: self.execution_time_us,
         };
-        self.respond(self.leader, LedgerResponse::WriteCredit(credit));
+        if !self.drops_credits {
+            self.respond(self.leader, LedgerResponse::WriteCredit(credit));
+        }
     }
 
     pub fn find_feed_source(&self) -> Option<NodeIndex> {

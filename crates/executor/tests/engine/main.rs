@@ -9,6 +9,7 @@ mod cluster;
 mod downloads;
 mod fences;
 mod fixture;
+mod hand_backs;
 mod leases;
 mod life_cycle;
 mod link;

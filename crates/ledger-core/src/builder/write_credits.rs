@@ -266,7 +266,8 @@ impl WriteCredits {
     }
 
     /// Adds an even part of `spare_writes` to every credit, for work that appears after the
-    /// reports. Returns the credits that are not 0.
+    /// reports. Returns a credit of 0 only to an executor with revoked work, which would otherwise
+    /// take the silence for a fault of its link and hand that work to its standby.
     pub fn issue_credits(&mut self, height: Height, spare_writes: u32) -> Vec<Allotment> {
         let account_count = self.accounts.len() as u64;
         let spare_writes = u64::from(spare_writes);
@@ -282,10 +283,12 @@ impl WriteCredits {
             small.credit += ((spare_writes + position) / account_count) as u32;
             small.covered_milliwrites = small.get_covered_milliwrites();
             large.covered_milliwrites = large.get_covered_milliwrites();
+            let has_revoked =
+                [&small, &large].iter().any(|line| line.backlog.revoked_milliwrites > 0);
             let (large_write_count, write_count) = (large.credit, account.get_credit());
             let allotment =
                 Allotment { connection: account.connection, write_count, large_write_count };
-            allotments.extend((write_count > 0).then_some(allotment));
+            allotments.extend((write_count > 0 || has_revoked).then_some(allotment));
         }
         allotments
     }
@@ -340,6 +343,17 @@ mod tests {
         assert_eq!(plan_block(&mut credits, 40, true), [(1, 20), (2, 20)]);
         [1, 2].into_iter().for_each(|lease| credits.record_commit(LeaseId(lease)));
         assert_eq!(plan_block(&mut credits, 45, true), [(1, 40), (2, 5)]);
+    }
+
+    #[test]
+    fn issues_a_credit_of_0_writes_only_for_revoked_work() {
+        let mut credits = WriteCredits::default();
+        report(&mut credits, 1, 1, &[(3000, 10)]);
+        let mut demand = Demand::default();
+        let backlog = &mut demand.backlogs.small;
+        (backlog.urgent_milliwrites, backlog.revoked_milliwrites) = (100, 100);
+        credits.record_demand(NOW, LeaseId(2), 2, demand);
+        assert_eq!(plan_block(&mut credits, 0, true), [(2, 0)]);
     }
 
     #[test]

@@ -1,7 +1,5 @@
 //! The commits in flight, which only the feed resolves.
 
-use std::time::Duration;
-
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{DelegationNumber, Error, Height, Time, TransactionId};
 
@@ -14,7 +12,7 @@ use crate::engine::ledger::uplink::{
 };
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::committed::PendingState;
-use crate::engine::state::delegations::{DelegationIndex, Delegations, Incarnation};
+use crate::engine::state::delegations::{Delegations, Incarnation};
 use crate::engine::state::schedule::Urgency;
 
 /// A commit that is valid for longer is repeated after this many blocks, as a shorter one is replaced.
@@ -55,6 +53,16 @@ pub(super) fn find_priority(
 ) -> Option<UploadPriority> {
     let indexes = checkpoints.iter().filter_map(|it| delegations.find_incarnation(it.incarnation));
     indexes.map(|index| delegations.schedule.get_upload_urgency(index).into()).max()
+}
+
+#[derive(Clone, Copy)]
+pub(in crate::engine) enum UploadState {
+    /// For a standby's acknowledgement, or for a block.
+    Waiting,
+    /// Only a slow link delays this request.
+    Progressing(RequestId),
+    /// It was refused for its content, or is unconfirmed on a link that shows no progress.
+    Stalled,
 }
 
 struct Transmission {
@@ -239,19 +247,25 @@ impl Commits {
         has_deadline
     }
 
-    /// Returns the revoked delegations whose commit needs more than `duration` to upload.
-    pub fn list_slow_revoked(
+    /// Yields the state of each delegation's checkpoint in flight.
+    pub fn iterate_uploads(
         &self,
-        voters: &Voters,
-        delegations: &Delegations,
-        duration: Duration,
-    ) -> Vec<DelegationIndex> {
-        (self.transmissions.iter())
-            .filter(|it| voters.transfers.uplink.exceeds_upload_time(it.request_id, duration))
-            .flat_map(|it| &it.commit.checkpoints)
-            .filter_map(|sent| delegations.find_incarnation(sent.incarnation))
-            .filter(|&index| delegations.schedule.is_revoked(index))
-            .collect()
+        uplink: &Uplink,
+        now: Time,
+    ) -> impl Iterator<Item = (DelegationNumber, UploadState)> {
+        self.transmissions.iter().flat_map(move |transmission| {
+            let Transmission { commit, request_id, is_invalid, .. } = transmission;
+            let byte_count = commit.encoded.header.byte_count;
+            let state = match uplink.is_incomplete(*request_id) {
+                _ if *is_invalid => UploadState::Stalled,
+                true if uplink.find_progress_offset(*request_id, byte_count, now).is_some() => {
+                    UploadState::Progressing(*request_id)
+                }
+                true => UploadState::Stalled,
+                false => UploadState::Waiting,
+            };
+            commit.checkpoints.iter().map(move |sent| (sent.number, state))
+        })
     }
 
     /// Counts the block at `height` against each commit that has missed it for no known reason.

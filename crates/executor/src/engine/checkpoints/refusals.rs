@@ -45,6 +45,10 @@ impl RefusalMonitor {
         self.due_revokes.remove(&number);
     }
 
+    pub fn has_refusal(&self, number: DelegationNumber) -> bool {
+        self.refusal_counts.contains_key(&number)
+    }
+
     pub fn has_reached_threshold(&self, number: DelegationNumber) -> bool {
         self.refusal_counts.get(&number) >= Some(&REVOKE_THRESHOLD)
     }

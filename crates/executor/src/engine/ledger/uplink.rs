@@ -289,10 +289,15 @@ impl Uplink {
                 .any(|commit| commit.id == id && commit.count_unsent_bytes() > max_bytes)
     }
 
-    /// Whether the measured bandwidth needs more than `duration` for the rest of a large commit.
+    /// Whether the measured bandwidth needs more than `duration` for the rest of a commit with a
+    /// deadline, and for those that precede it.
     pub fn exceeds_upload_time(&self, id: RequestId, duration: Duration) -> bool {
-        let commit = self.queue.iter().find(|it| it.id == id && it.class.size == SizeClass::Large);
-        commit.is_some_and(|commit| self.exceeds_time(commit.count_unsent_bytes(), duration))
+        let queue =
+            self.queue.iter().filter(|queued| queued.class.priority >= UploadPriority::Deadline);
+        let Some(commit) = queue.clone().find(|queued| queued.id == id) else { return false };
+        let byte_counts = queue.map(QueuedCommit::count_unsent_bytes);
+        let preceding = byte_counts.filter(|&count| count <= commit.count_unsent_bytes());
+        self.exceeds_time(preceding.sum(), duration)
     }
 
     fn exceeds_time(&self, byte_count: usize, duration: Duration) -> bool {

@@ -55,6 +55,8 @@ pub(super) struct Group {
     writer_probe: Option<WriterProbe>,
     /// This executor cannot serve or commit the group, so the present standby is asked to take over.
     is_handing_over: bool,
+    /// From this height on, the standby takes over to meet the deadline of a member's revoke.
+    pub revoke_handover_height: Height,
 }
 
 impl Group {
@@ -73,6 +75,7 @@ impl Group {
             plan: SwitchPlan::default(),
             writer_probe: None,
             is_handing_over: false,
+            revoke_handover_height: Height::MAX,
         }
     }
 
@@ -245,7 +248,10 @@ impl Group {
             self.query = Some(context.query_group(self.info.id));
             self.relocation_wait_periods = RELOCATION_INTERVAL_PERIODS << self.relocation_count;
         }
-        let height = if self.is_handing_over { Height::ZERO } else { context.handover_height };
+        let height = match self.is_handing_over {
+            true => Height::ZERO,
+            false => context.handover_height.min(self.revoke_handover_height),
+        };
         let gate = self.get_gate(context.channels);
         self.iterate_streams_mut().for_each(|stream| stream.run_period(gate, height));
     }
@@ -266,6 +272,10 @@ impl Group {
         // Writers reach both executors of a broken link. The primary then keeps the group, because
         // an exchange would make each executor's matches depend on the other's survival.
         let isolation = match isolation {
+            // A standby that takes over falls silent, and its request must precede a detachment.
+            _ if self.is_handing_over || context.height >= self.revoke_handover_height => {
+                Isolation::Likely
+            }
             Isolation::Possible if self.probe_writers(context).is_answered() => Isolation::Unlikely,
             _ => isolation,
         };

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
 use leasehold_protocol::{
-    Error, GroupChange, GroupId, GroupInfo, GroupReport, LeaseId, Location, PrimaryTerm, Time,
+    Error, GroupChange, GroupId, GroupInfo, GroupReport, Height, LeaseId, Location, PrimaryTerm,
+    Time,
 };
 
 use super::candidates::Candidates;
@@ -300,6 +301,13 @@ impl Groups {
             now
         });
         time == now
+    }
+
+    /// Replaces all heights of the previous call.
+    pub fn set_revoke_handovers(&mut self, heights: &BTreeMap<GroupId, Height>) {
+        for (id, group) in &mut self.groups {
+            group.revoke_handover_height = heights.get(id).copied().unwrap_or(Height::MAX);
+        }
     }
 
     fn handle_client_report(

@@ -8,10 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use leasehold_protocol::limits::ECHO_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Consistency, Height, Location, Query, Separation, Time};
+use leasehold_protocol::{Consistency, Location, Query, Separation, Time};
 
 use super::StandbyContext;
 use super::stream::MAX_LAG_PERIODS;
@@ -64,7 +62,7 @@ impl LedgerPing {
 
     /// The ping is a linearizable read, because a voter on the same host could answer any other.
     pub fn send_due_ping(&mut self, context: &mut StandbyContext<'_>) {
-        // On a path that drops large packets, each echo blocks the connection of the feed.
+        // On a path that drops large packets, an echo blocks the connection of the feed for seconds.
         if !std::mem::take(&mut self.is_awaited) {
             return;
         }
@@ -79,11 +77,7 @@ impl LedgerPing {
         }
         if self.echoed_id < self.required_id && context.now >= self.echo_at {
             self.echo_at = context.now + ECHO_INTERVAL;
-            context.voters.send_urgent(|id| LedgerRequest::Query {
-                id,
-                consistency: Consistency::MinHeight(Height::ZERO),
-                query: Query::Echo(Bytes::from_static(&[0; ECHO_BYTES])),
-            });
+            context.voters.send_path_echo(context.now);
         }
     }
 

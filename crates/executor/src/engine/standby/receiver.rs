@@ -196,7 +196,7 @@ impl Receiver {
         if !heights.contains(&context.height) {
             self.handover_ping_id = None;
         } else if ping.poll_answer(context, &mut self.handover_ping_id) {
-            self.stop_acknowledging("the primary has lost the ledger or its writers");
+            self.stop_acknowledging("the primary cannot renew, commit or reach its writers");
         }
     }
 

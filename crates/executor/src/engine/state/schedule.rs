@@ -280,6 +280,10 @@ impl Schedule {
         self.is_demand_stale = true;
     }
 
+    pub fn is_held(&self, index: DelegationIndex) -> bool {
+        self.entries[index].is_held
+    }
+
     pub fn set_held(&mut self, index: DelegationIndex, is_held: bool) {
         self.is_demand_stale |=
             std::mem::replace(&mut self.entries[index].is_held, is_held) != is_held;

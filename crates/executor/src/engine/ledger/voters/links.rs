@@ -6,6 +6,7 @@ use std::time::Duration;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Height, NodeIndex, NodeRole, NodeStatus, Time};
 
+use super::path_echo::PendingEcho;
 use crate::engine::ledger::timers::{
     CONNECT_ROUND_TRIPS, FEED_TIMEOUT, LINK_TIMEOUT, MAX_CONNECT_DOUBLINGS, MAX_RUN_INTERVAL,
     MAX_TIMEOUT_DOUBLINGS, PROBE_PERIOD, RETAINED_LINK_DOUBLINGS,
@@ -42,6 +43,7 @@ pub(super) struct Link {
     pub follow_time: Option<Time>,
     /// That of the last `SetSegmentLimit` on this connection.
     pub has_segment_limit: bool,
+    pub echo: Option<PendingEcho>,
 }
 
 impl Link {

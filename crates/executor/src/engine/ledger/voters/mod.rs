@@ -8,6 +8,7 @@
 
 mod lease_feed;
 mod links;
+mod path_echo;
 mod routing;
 mod tcp_probes;
 mod transfers;
@@ -37,6 +38,8 @@ pub(in crate::engine) struct Voters {
     term: u64,
     is_renewal_overdue: bool,
     is_renewal_late: bool,
+    /// Since the last answered echo, the feed has stopped on a connection with an unanswered one.
+    has_lost_echo: bool,
     /// The greatest known height when the feed last resumed on a new source after missing several blocks.
     route_height: Height,
     probe_at: Time,
@@ -56,6 +59,7 @@ impl Voters {
             term: 0,
             is_renewal_overdue: false,
             is_renewal_late: false,
+            has_lost_echo: false,
             route_height: Height::ZERO,
             probe_at: Time::ZERO,
             tcp_probes: TcpProbes::default(),
@@ -162,7 +166,8 @@ impl Voters {
     /// renewal is late. The link may have become much slower, and TCP cannot overtake earlier data.
     fn bypass_bulk_data(&mut self, create_request: impl FnOnce(RequestId) -> LedgerRequest) {
         let source = self.find_source();
-        if (self.is_renewal_late || self.transfers.has_bulk_data())
+        let has_bulk_data = self.transfers.has_bulk_data() || self.find_pending_echo().is_some();
+        if (self.is_renewal_late || has_bulk_data)
             && let Some(node) =
                 self.links.select_next(|node, link| link.nonce.is_some() && Some(node) != source)
         {
@@ -204,6 +209,7 @@ impl Voters {
         if self.find_source() != Some(node) {
             return Arrival::Incomplete;
         }
+        self.record_answer(node, id, now);
         let arrival = self.transfers.uplink.handle_answer(id, upload, now);
         self.continue_transfers(now);
         arrival
@@ -220,8 +226,8 @@ impl Voters {
     }
 
     fn get_backlog_deadline(&self) -> Time {
-        let deadline = self.transfers.get_deadline().max(self.links.grace_until);
-        self.find_source().map_or(Time::MAX, |_| deadline)
+        let deadline = self.transfers.get_deadline().min(self.get_echo_deadline());
+        self.find_source().map_or(Time::MAX, |_| deadline.max(self.links.grace_until))
     }
 
     fn get_probe_deadline(&self) -> Time {
@@ -244,6 +250,7 @@ impl Voters {
         self.send_tcp_probe(now);
         if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
             self.record_late_upload(now);
+            self.record_late_echo(now);
             self.replace_link(node, now);
             self.links.retain_established();
         }
@@ -258,6 +265,9 @@ impl Voters {
                 ProbeStep::Connect => self.replace_link(node, now),
                 ProbeStep::ReplaceAfterTimeout => {
                     self.avoid_voter(node, now);
+                    if self.find_source() == Some(node) {
+                        self.record_late_echo(now);
+                    }
                     self.replace_link(node, now);
                 }
             }
@@ -345,6 +355,7 @@ impl Voters {
     }
 
     pub fn handle_refusal(&mut self, node: NodeIndex, id: RequestId, error: &Error, now: Time) {
+        self.record_answer(node, id, now);
         if matches!(error, Error::NotLeader { .. }) {
             self.forget_leader(node);
         }

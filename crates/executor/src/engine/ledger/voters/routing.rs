@@ -94,14 +94,16 @@ impl Voters {
 
     /// Makes `node` the feed's source.
     pub(super) fn follow_voter(&mut self, node: NodeIndex, now: Time) {
+        let mut has_lost_echo = false;
         if self.find_source() != Some(node) {
             self.record_late_upload(now);
+            has_lost_echo = self.record_late_echo(now);
             // One block passes during a prompt change too.
             if self.feed.as_ref().is_some_and(|feed| self.links.known_height > feed.height + 1) {
                 self.route_height = self.links.known_height;
             }
         }
-        let has_backlog = self.transfers.has_backlog(now);
+        let has_backlog = has_lost_echo || self.transfers.has_backlog(now);
         if let Some(source) = self.find_source().filter(|source| *source != node && has_backlog) {
             self.replace_link(source, now);
         }

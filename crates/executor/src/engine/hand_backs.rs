@@ -1,0 +1,106 @@
+//! Lets a standby send the final checkpoints that its primary cannot send before a revoke's deadline.
+//!
+//! Each block must show that a revoked delegation advances, or that it waits only for the ledger or
+//! the standby. The primary's heartbeats name the height at which that evidence expires. The standby
+//! compares it with its own feed, so the handover also happens if the primary's feed stops.
+
+use std::collections::BTreeMap;
+
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::{DelegationNumber, GroupId, Height, Time};
+
+use super::Engine;
+use super::checkpoints::commits::UploadState;
+
+/// The age at which evidence expires, besides a round trip. It covers a change of the route.
+const STALL_BLOCKS: u64 = 5;
+/// A standby needs this long for its promotion, the base, a credit and the commit.
+const TAKEOVER_BLOCKS: u64 = 4;
+
+struct HandBack {
+    /// The block that revoked the delegation, or that promoted this executor after the revoke.
+    start_height: Height,
+    /// The last block with evidence.
+    progress_height: Height,
+}
+
+#[derive(Default)]
+pub(super) struct HandBacks {
+    pending: BTreeMap<DelegationNumber, HandBack>,
+    /// That of the last credit. An overloaded leader answers a revoked delegation's demand with 0 writes.
+    pub credit_height: Height,
+    pub ttl_blocks: u64,
+}
+
+impl HandBacks {
+    /// A repeated revoke keeps its deadline.
+    pub fn insert_revoke(&mut self, number: DelegationNumber, height: Height) {
+        let hand_back = HandBack { start_height: height, progress_height: height };
+        self.pending.entry(number).or_insert(hand_back);
+    }
+
+    pub fn remove_revoke(&mut self, number: DelegationNumber) {
+        self.pending.remove(&number);
+    }
+}
+
+impl Engine {
+    /// Follows the block at `height`.
+    pub(super) fn plan_handovers(&mut self, height: Height, now: Time) {
+        let heights = match self.hand_backs.pending.is_empty() {
+            true => BTreeMap::new(),
+            false => self.compute_handover_heights(height, now),
+        };
+        self.standby.groups.set_revoke_handovers(&heights);
+    }
+
+    fn compute_handover_heights(&mut self, height: Height, now: Time) -> BTreeMap<GroupId, Height> {
+        let Self { hand_backs, delegations, channels, voters, checkpointer, .. } = self;
+        let HandBacks { pending, credit_height, ttl_blocks } = hand_backs;
+        let (commits, uplink) = (&checkpointer.commits, &voters.transfers.uplink);
+        let uploads = BTreeMap::from_iter(commits.iterate_uploads(uplink, now));
+        let loading_groups = BTreeMap::from_iter(
+            voters.transfers.loader.iterate_grants().map(|notice| (notice.number, notice.group)),
+        );
+        let stall_blocks = STALL_BLOCKS + uplink.count_round_trip_blocks();
+        let mut heights = BTreeMap::new();
+        pending.retain(|&number, HandBack { start_height, progress_height }| {
+            let deadline = *start_height + *ttl_blocks;
+            let mut is_too_slow = false;
+            let group = match (loading_groups.get(&number), delegations.find_index(number)) {
+                (None, None) => return false,
+                (Some(&group), _) => group,
+                (None, Some(index)) => {
+                    let has_failed =
+                        commits.upload.has_expired(number) || commits.refusals.has_refusal(number);
+                    let evidence_height = match uploads.get(&number) {
+                        _ if delegations.schedule.is_held(index) => height,
+                        Some(&UploadState::Progressing(id)) => {
+                            let block_count = deadline.count_since(height + 2);
+                            is_too_slow =
+                                uplink.exceeds_upload_time(id, BLOCK_TIME * block_count as u32);
+                            height
+                        }
+                        _ if has_failed => Height::ZERO,
+                        Some(UploadState::Stalled) => Height::ZERO,
+                        Some(UploadState::Waiting) => height,
+                        None => height.min(*credit_height),
+                    };
+                    *progress_height = evidence_height.max(*progress_height);
+                    delegations[index].get_gate().map(|gate| channels.gates[gate.into()].group)
+                }
+            };
+            let handover_height =
+                if is_too_slow { height } else { *progress_height + stall_blocks };
+            // A later handover would only end this executor's last attempt.
+            if let Some(group) = group
+                && height.max(handover_height) + TAKEOVER_BLOCKS <= deadline
+            {
+                let earliest = heights.entry(group).or_insert(handover_height);
+                *earliest = handover_height.min(*earliest);
+            }
+            true
+        });
+        heights
+    }
+}

@@ -1,0 +1,105 @@
+//! A fault of the primary alone reverts no revoked delegation that has a standby (bug 321).
+
+use leasehold_protocol::limits::DEFAULT_LEASE_TTL_BLOCKS;
+use leasehold_protocol::*;
+
+use crate::checkpoints::{create_value, get_end_reason};
+use crate::client::create_open;
+use crate::cluster::Cluster;
+use crate::fixture::Fixture;
+use crate::standby::{PRIMARY, STANDBY, start_match};
+
+/// Returns a match whose owner has revoked it with `value` uncommitted, and whose primary has no credit.
+fn revoke_match(value: &[u8]) -> (Cluster, Assignment) {
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    cluster.executors[PRIMARY].credit = 0;
+    cluster.apply_put(PRIMARY, &mut writer, value);
+    cluster.submit(Body::Revoke(vec![assignment.number]));
+    (cluster, assignment)
+}
+
+#[track_caller]
+fn assert_returned(cluster: &mut Cluster, assignment: Assignment, value: &[u8], context: &str) {
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS);
+    let end = get_end_reason(&cluster.executors[STANDBY], assignment);
+    assert_eq!(end, Some((EndReason::Revoked, false)), "{context}");
+    assert!(cluster.read_value().unwrap() == value, "{context}");
+}
+
+#[test]
+fn returns_a_revoked_delegation_through_the_standby_after_any_fault_of_the_primary() {
+    let faults: [(_, fn(&mut Fixture)); 5] = [
+        ("lost credits", |primary| primary.drops_credits = true),
+        ("lost uploads", |primary| primary.link.max_request_bytes = Some(1000)),
+        ("lost feed", |primary| primary.drops_responses = true),
+        ("partition", |primary| primary.is_partitioned = true),
+        ("refusals", |primary| primary.commit_refusal = Some(Error::Invalid("base".to_owned()))),
+    ];
+    let value = create_value(0, 3000);
+    for (name, start_fault) in faults {
+        for overloaded_blocks in [0, 3] {
+            let (mut cluster, assignment) = revoke_match(&value);
+            cluster.run_blocks(overloaded_blocks);
+            cluster.executors[PRIMARY].credit = 400;
+            start_fault(&mut cluster.executors[PRIMARY]);
+            let context = format!("{name} after {overloaded_blocks} blocks");
+            assert_returned(&mut cluster, assignment, &value, &context);
+        }
+    }
+}
+
+/// Each checkpoint needs 1 s of the primary's link.
+#[test]
+fn returns_revoked_delegations_through_the_standby_if_they_are_too_large_only_together() {
+    let mut cluster = Cluster::new(2);
+    let assignments = Vec::from_iter((0..12).map(|index| cluster.delegate(&format!("m{index}"))));
+    cluster.run_blocks(3);
+    let open_writer =
+        |&assignment| cluster.open_channel(PRIMARY, create_open(assignment)).unwrap().0;
+    let mut writers = Vec::from_iter(assignments.iter().map(open_writer));
+    // The window adapts first, so that renewals stay prompt.
+    cluster.executors[PRIMARY].link.bytes_per_s = Some(8000.0);
+    cluster.apply_put(PRIMARY, &mut writers[0], &create_value(100, 8000));
+    cluster.run_blocks(10);
+    for (seed, writer) in (0..).zip(&mut writers) {
+        cluster.apply_put(PRIMARY, writer, &create_value(seed, 8000));
+    }
+    cluster.executors[PRIMARY].credit = 0;
+    cluster.submit(Body::Revoke(assignments.iter().map(|assignment| assignment.number).collect()));
+    cluster.executors[PRIMARY].credit = 400;
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS);
+    for assignment in assignments {
+        let end = get_end_reason(&cluster.executors[STANDBY], assignment);
+        assert_eq!(end, Some((EndReason::Revoked, false)));
+    }
+}
+
+#[test]
+fn keeps_the_group_while_a_revoked_delegation_waits_for_an_overloaded_ledger() {
+    let (mut cluster, assignment) = revoke_match(b"applied");
+    let group = cluster.get_group(assignment);
+    cluster.run_blocks(12);
+    assert_eq!(cluster.get_group(assignment), group);
+    cluster.executors[PRIMARY].credit = 400;
+    assert_returned(&mut cluster, assignment, b"applied", "overload");
+}
+
+/// The survivor's echo is the first large packet in either direction.
+#[test]
+fn starts_small_packets_after_a_lost_echo() {
+    for (survivor, is_request_lost) in [(PRIMARY, true), (STANDBY, true), (STANDBY, false)] {
+        let (mut cluster, assignment, _) = start_match(2);
+        let link = &mut cluster.executors[survivor].link;
+        link.carries_small_packets = true;
+        match is_request_lost {
+            true => link.max_request_bytes = Some(1400),
+            false => link.max_response_bytes = Some(1400),
+        }
+        let lease = cluster.executors[survivor].get_lease();
+        cluster.kill_executor(1 - survivor);
+        cluster.run_blocks(9);
+        let group = cluster.get_group(assignment);
+        let context = format!("survivor {survivor}, is_request_lost {is_request_lost}");
+        assert_eq!((Some(group.primary), group.standby), (lease, None), "{context}");
+    }
+}
