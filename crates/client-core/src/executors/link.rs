@@ -93,6 +93,15 @@ impl Link {
         }
     }
 
+    /// An executor defers a read while the delegation may be leaving for lack of writers, so a withheld
+    /// ping cannot wait for the answer. It arrives only if the earlier transactions do.
+    pub fn send_read(&mut self, network: &mut Network, channel: ChannelId) {
+        self.send_request(network, &ExecutorRequest::Read { channel });
+        if !self.has_pinged {
+            self.send_ping(network);
+        }
+    }
+
     pub fn record_write(&mut self, now: Time) -> Option<Duration> {
         self.coalescer.record_write(now)
     }

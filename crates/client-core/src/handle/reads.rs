@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use leasehold_protocol::Error;
-use leasehold_protocol::wire::ExecutorRequest;
 
 use super::channel::OpenChannel;
 use super::requests::PollNumber;
@@ -48,9 +47,9 @@ impl Reads {
     }
 
     pub fn send_reads(&mut self, context: &mut Context, channel: &OpenChannel) {
-        let request = ExecutorRequest::Read { channel: channel.address.channel };
         for _ in 0..std::mem::take(&mut self.unsent_count) {
-            channel.send_request(context, &request);
+            let link = &mut context.executors.links[channel.address.connection];
+            link.send_read(&mut context.environment.network, channel.address.channel);
         }
     }
 

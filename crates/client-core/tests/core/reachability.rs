@@ -347,6 +347,27 @@ fn sends_a_withheld_ping_after_the_lease_has_become_reachable_otherwise() {
     assert_eq!(ping_count, 1);
 }
 
+/// An executor defers the read of a delegation that it is moving or revoking, until it has a ping.
+#[test]
+fn sends_a_withheld_ping_behind_a_read() {
+    let (mut fixture, handles) = open_handles(1, 0, false);
+    fixture.is_executor_silent = true;
+    fixture.advance_time(Duration::from_secs(5));
+    assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
+    fixture.core.request_read(handles[0]).unwrap();
+    fixture.is_executor_silent = false;
+    fixture.disconnect_executor();
+    while grant_opens(&mut fixture, Sequence(0)) == 0 {
+        fixture.advance_time(Duration::from_millis(50));
+    }
+    let names = fixture.take_executor_requests(|request| match request {
+        ExecutorRequest::Read { .. } => Some("read"),
+        ExecutorRequest::Ping => Some("ping"),
+        _ => None,
+    });
+    assert_eq!(names, ["read", "ping"]);
+}
+
 /// The executor would take any request for a sign that this writer hears it.
 #[test]
 fn sends_nothing_to_an_executor_that_it_does_not_hear_and_pings_once_it_does() {
