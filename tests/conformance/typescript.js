@@ -83,6 +83,7 @@ const CLIENT_COMMANDS = {
       standby: "standby" in options,
       reassign: "reassign" in options,
       recoveryTimeoutMs: options.recovery_ms && Number(options.recovery_ms),
+      maxQueueDelayMs: options.queue_ms && Number(options.queue_ms),
       replay: "replay" in options,
       subscribe: "subscribe" in options,
     });
@@ -116,6 +117,8 @@ const HANDLE_COMMANDS = {
     await game.finish(buildTransaction(operations), result);
   },
   replace_program: ({ game }, hash) => game.replaceProgram(hash),
+  reset_slot: ({ game }, slot) => game.resetSlot(Number(slot)),
+  renew_token: ({ game }, token) => game.renewToken(token),
   revoke: ({ game }) => game.revoke(),
   abandon: ({ game }) => game.abandon(),
   state: async ({ game }) => formatState(await game.read()),

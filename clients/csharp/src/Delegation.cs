@@ -107,6 +107,17 @@ public sealed class Delegation : IDisposable
     public Task CloseSlotsAsync(IEnumerable<int> slots, CancellationToken cancellation = default) =>
         driver.CallAsync<object?>(Id, "close_slots", new() { ["slots"] = slots }, cancellation);
 
+    /// <summary>
+    /// Frees the slot for a new player: its tokens so far end, and their holder is disconnected. It ends <paramref name="generation"/>,
+    /// or else the present one, and returns the next. Ending one again changes nothing.
+    /// </summary>
+    public Task<long> ResetSlotAsync(int slot, long? generation = null, CancellationToken cancellation = default) =>
+        driver.CallAsync<long>(Id, "reset_slot", new() { ["slot"] = slot, ["generation"] = generation }, cancellation);
+
+    /// <summary>Replaces the token of a joined handle without a reconnect. After an error it keeps its own.</summary>
+    public Task RenewTokenAsync(string token, CancellationToken cancellation = default) =>
+        driver.CallAsync<object?>(Id, "renew_token", new() { ["token"] = token }, cancellation);
+
     /// <summary>Releases the slot, and leaves the delegation active. Sent transactions still get their outcomes.</summary>
     public void Close() => driver.Call(Id, "close");
 

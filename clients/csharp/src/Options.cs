@@ -66,6 +66,9 @@ public class HandleOptions
     /// <summary>A transaction is refused with <c>overloaded</c> while this much, 4 MiB by default, is uncommitted.</summary>
     public int? BufferBytes { get; set; }
 
+    /// <summary>A transaction that the handle could not send within this time is refused with <c>unavailable</c>.</summary>
+    public TimeSpan? MaxQueueDelay { get; set; }
+
     internal virtual Fields ToFields() => new()
     {
         ["slot"] = Slot,
@@ -76,6 +79,7 @@ public class HandleOptions
         ["replay"] = Replay,
         ["replay_timeout_ms"] = ReplayTimeout,
         ["buffer_bytes"] = BufferBytes,
+        ["max_queue_delay_ms"] = MaxQueueDelay,
         // What the tasks of an uncommitted transaction cost against BufferBytes.
         ["transaction_overhead_bytes"] = 512,
     };

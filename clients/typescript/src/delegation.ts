@@ -151,6 +151,19 @@ export class Delegation {
     await this.#call("close_slots", { slots });
   }
 
+  /**
+   * Frees `slot` for a new player: its tokens so far end, and their holder is disconnected. It ends
+   * `generation`, or else the present one, and resolves to the next. Ending one again changes nothing.
+   */
+  async resetSlot(slot: number, generation?: number): Promise<number> {
+    return this.#call("reset_slot", { slot, generation });
+  }
+
+  /** Replaces the token of a joined handle without a reconnect. After an error it keeps its own. */
+  async renewToken(token: string): Promise<void> {
+    await this.#call("renew_token", { token });
+  }
+
   #call<T>(method: string, input?: object): Promise<T> {
     return this.#handle.driver.call(this.#handle.id, method, input);
   }

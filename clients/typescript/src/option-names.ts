@@ -27,6 +27,7 @@ export const CLIENT_OPTIONS: OptionNames<ClientOptions> = {
 export const JOIN_OPTIONS: OptionNames<JoinOptions> = {
   autoRevoke: 0,
   bufferBytes: 0,
+  maxQueueDelayMs: 0,
   subscribe: 0,
 };
 

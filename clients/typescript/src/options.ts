@@ -33,10 +33,15 @@ export interface HandleOptions {
   replayTimeoutMs?: number;
   /** `apply` is refused with `overloaded` while this much, 4 MiB by default, is uncommitted. It may be `Infinity`. */
   bufferBytes?: number;
+  /** A transaction that the handle could not send within this time is refused with `unavailable`. */
+  maxQueueDelayMs?: number;
 }
 
 /** A token names its slot, and cannot resume. */
-export type JoinOptions = Pick<HandleOptions, "subscribe" | "autoRevoke" | "bufferBytes">;
+export type JoinOptions = Pick<
+  HandleOptions,
+  "subscribe" | "autoRevoke" | "bufferBytes" | "maxQueueDelayMs"
+>;
 
 /** An amount that moves between the integers at offset 0 of two records. */
 export interface Payment {

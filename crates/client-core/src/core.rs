@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, Time, WatchFilter,
+    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, SlotGeneration, SlotIndex,
+    Time, WatchFilter,
 };
 use slotmap::SlotMap;
 
@@ -43,6 +44,8 @@ pub enum CallResult {
     Revoked(Result<bool>),
     /// The applied state after [`Core::request_resume`].
     Resumed(Result<Arc<State>>),
+    /// After an error of [`Core::renew_token`], the handle has its previous token.
+    TokenRenewed(Result<()>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -345,6 +348,17 @@ impl Core {
     /// unanswered and its receipt decides the call.
     pub fn withdraw_request(&mut self, id: HandleId, kind: CallKind) -> Option<Error> {
         self.handles.get(id)?.withdraw_request(&mut self.context, kind)
+    }
+
+    /// Reports one [`CallResult::TokenRenewed`], unless it fails.
+    pub fn renew_token(&mut self, now: Time, id: HandleId, token: bytes::Bytes) -> Result<()> {
+        let result =
+            self.update_handle(now, id, |handle, context| handle.renew_token(context, token));
+        result.unwrap_or_else(|| Err(Error::not_found("the handle")))
+    }
+
+    pub fn get_slot_generation(&self, id: HandleId, slot: SlotIndex) -> SlotGeneration {
+        self.handles.get(id).map_or(0, |handle| handle.slot_generations.get_generation(slot))
     }
 
     pub fn set_auto_resume(&mut self, now: Time, id: HandleId, is_enabled: bool) {

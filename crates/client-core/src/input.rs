@@ -165,6 +165,8 @@ impl Core {
             ExecutorResponse::Committed { channel, .. }
             | ExecutorResponse::Standby { channel, .. }
             | ExecutorResponse::SwitchPlanned { channel }
+            | ExecutorResponse::TokenRenewed { channel, .. }
+            | ExecutorResponse::SlotsReset { channel, .. }
             | ExecutorResponse::Addition { channel, .. }
             | ExecutorResponse::Replied { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,

@@ -122,6 +122,9 @@ impl Adapter {
                         ("auto_resume", _) => builder.auto_resume(true),
                         ("standby", _) => builder.standby(true),
                         ("reassign", _) => builder.reassign(true),
+                        ("queue_ms", ms) => {
+                            builder.max_queue_delay(Duration::from_millis(parse_word(ms)))
+                        }
                         ("recovery_ms", ms) => {
                             builder.recovery_timeout(Duration::from_millis(parse_word(ms)))
                         }
@@ -211,6 +214,10 @@ impl Handle {
                 game.finish_with_result(build_transaction(operations), result.as_bytes()).await?;
             }
             ("replace_program", [hash]) => game.replace_program(parse_word(hash)).await?,
+            ("reset_slot", [slot]) => {
+                return Ok(game.reset_slot(parse_word(slot), None).await?.to_string());
+            }
+            ("renew_token", [token]) => game.renew_token(token).await?,
             ("revoke", []) => game.revoke().await?,
             ("abandon", []) => game.close().await?,
             ("state", []) => return Ok(format_state(&*game.read().await?)),

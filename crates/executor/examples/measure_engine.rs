@@ -179,6 +179,7 @@ fn create_notice(index: usize) -> LeaseEvent {
             checkpoint_interval_ms: 1000,
             weight: 1,
             closed_slots: 0,
+            slot_generations: Default::default(),
             has_standby: false,
             reassigns: false,
             recovery_timeout_ms: None,

@@ -52,6 +52,7 @@ impl Class {
             | Kind::WithdrawRevoke
             | Kind::Close
             | Kind::CloseSlots
+            | Kind::ResetSlot
             | Kind::Register
             | Kind::Administer
             | Kind::Cordon

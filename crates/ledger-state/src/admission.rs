@@ -151,6 +151,11 @@ impl State {
                 check_limit("the module's size in bytes", module.len(), MAX_MODULE_BYTES)
             }
             Body::RemoveProgram(_) => Ok(()),
+            &Body::ResetSlot { slot, .. } => check_limit(
+                "the slot index",
+                slot.into(),
+                leasehold_protocol::limits::MAX_SLOTS - 1,
+            ),
             Body::RevokeLease(_) | Body::CloseSlots { .. } | Body::Expire(_) => Ok(()),
         }
     }
@@ -223,6 +228,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::Resume { .. }
         | Body::DeployProgram(_)
         | Body::ReplaceProgram { .. }
+        | Body::ResetSlot { .. }
         | Body::RetireNames { .. } => {
             (permissions.iter().any(|held| matches!(held, Permission::Write(_))), "write")
         }

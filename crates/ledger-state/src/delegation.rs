@@ -153,6 +153,7 @@ impl Delegation {
             + 2 * self.lineage.private_prefixes.get_text_bytes() as u64
             + self.public.get_list().map_or(0, count_list_bytes)
             + SLOT_BYTES * self.slots.len() as u64
+            + self.terms.slot_generations.count_bytes() as u64
             + self.get_program_error().map_or(0, str::len) as u64
             + self.upgrade_error.as_deref().map_or(0, str::len) as u64
             + RECORD_BYTES * key_count;
@@ -222,7 +223,7 @@ impl Delegation {
             name: self.lineage.name.clone(),
             owner: self.lineage.owner,
             executor: self.executor.as_ref().to_owned(),
-            terms: self.terms,
+            terms: self.terms.clone(),
             revoke_height: self.revoke_height,
             committed_sequence: self.sequence,
             committed_height: self.committed_height,
@@ -300,7 +301,7 @@ impl Delegation {
         let group = self.membership.map(|membership| membership.group);
         GrantNotice {
             number,
-            terms: self.terms,
+            terms: self.terms.clone(),
             group,
             byte_count,
             additions: self.to_addition_notice(),

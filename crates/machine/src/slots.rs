@@ -187,13 +187,18 @@ impl Slots {
         slot.is_released = slot.attempt == 1 && slot.rank.delegation == delegation;
     }
 
-    pub fn check_epoch_reserve(&self, claim: &SlotClaim) -> Result<(), Error> {
+    pub fn check_epoch_reserve(
+        &self,
+        claim: &SlotClaim,
+        earlier_count: usize,
+    ) -> Result<(), Error> {
         let Some(slot) = self.0.iter().find(|slot| slot.index == claim.slot) else {
             return Ok(());
         };
         // A holder that was displaced must still be told so.
         let is_displaced = claim.rank.is_some_and(|rank| rank < slot.rank);
-        if slot.is_continued_by(claim) || is_displaced || slot.epochs.len() < MIN_EPOCHS_PER_SLOT {
+        let has_reserve = slot.epochs.len() < earlier_count + MIN_EPOCHS_PER_SLOT;
+        if slot.is_continued_by(claim) || is_displaced || has_reserve {
             return Ok(());
         }
         let limit = MAX_SLOT_EPOCHS - RESERVED_EPOCHS;

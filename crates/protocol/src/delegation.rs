@@ -73,7 +73,7 @@ pub struct Assignment {
 }
 
 /// The owner's settings. A successor inherits them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Terms {
     pub end_height: Height,
     pub checkpoint_interval_ms: u32,
@@ -88,6 +88,7 @@ pub struct Terms {
     pub upgrade: crate::ProgramUpgrade,
     /// `None` selects the default of [`Self::get_recovery_timeout`].
     pub recovery_timeout_ms: Option<u32>,
+    pub slot_generations: crate::SlotGenerations,
 }
 
 crate::define_layout!(Terms {
@@ -96,6 +97,7 @@ crate::define_layout!(Terms {
     added: [
         upgrade,
         recovery_timeout_ms,
+        slot_generations,
     ],
 });
 

@@ -128,7 +128,7 @@ pub struct Allowances {
 }
 
 /// What the feed says about a new delegation. Its size does not depend on the delegation's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantNotice {
     pub number: DelegationNumber,
     pub terms: Terms,

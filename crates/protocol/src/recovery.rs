@@ -17,7 +17,7 @@ use crate::{DelegationNumber, GrantNotice, GroupEpoch, GroupId, Terms};
 /// Identifies the primary that served a delegation. It is `None` without a group.
 pub type PrimaryTerm = Option<(GroupId, GroupEpoch)>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryOffer {
     /// Only a state with this number and this `term` has every transaction that a client saw.
     pub reverted_number: DelegationNumber,

@@ -1,6 +1,8 @@
 //! Tokens, with which an owner admits writers and observers to its delegations on an executor,
 //! and with which a client reads private records on the ledger.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +11,7 @@ use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
     ChainId, DelegationNumber, Error, Height, LeaseId, PublicKey, Scope, SignaturePurpose,
-    SigningKey, SlotIndex, check_limit,
+    SigningKey, SlotIndex, Terms, check_limit,
 };
 
 const TOKEN_VERSION: u8 = 5;
@@ -54,6 +56,41 @@ impl Access {
             Self::Owner { .. } | Self::Observer { .. } | Self::Reader => None,
         }
     }
+
+    /// Checks that the owner has neither closed nor reset a writer's slot.
+    pub fn check_slot(&self, terms: &Terms) -> Result<(), Error> {
+        let &Self::Writer { slot, ref scope, .. } = self else { return Ok(()) };
+        let is_closed = terms.closed_slots.unbounded_shr(slot.into()) & 1 == 1;
+        match scope.slot_generation.cmp(&terms.slot_generations.get_generation(slot)) {
+            Ordering::Greater => Err(Error::Unavailable(format!(
+                "the last reset of slot {slot} has not arrived yet"
+            ))),
+            Ordering::Less => Err(Error::Unauthorized(format!("the owner reset slot {slot}"))),
+            _ if is_closed => Err(Error::Unauthorized(format!("the owner closed slot {slot}"))),
+            Ordering::Equal => Ok(()),
+        }
+    }
+
+    /// Checks that a token with `next` can replace one with `self` on an open channel. A subscriber
+    /// that could read other records would need another snapshot.
+    pub fn check_renewal(&self, next: &Self) -> Result<(), Error> {
+        let is_same_holder = match (self, next) {
+            (
+                Self::Writer { origin, slot, scope },
+                Self::Writer { origin: next_origin, slot: next_slot, scope: next_scope },
+            ) => {
+                (origin, slot, scope.slot_generation, &scope.readable)
+                    == (next_origin, next_slot, next_scope.slot_generation, &next_scope.readable)
+            }
+            (Self::Observer { origin }, Self::Observer { origin: next_origin }) => {
+                origin == next_origin
+            }
+            _ => false,
+        };
+        let message = "the new token has another delegation, slot, generation or `readable` than \
+                       the handle's: join with it instead";
+        is_same_holder.then_some(()).ok_or_else(|| Error::Invalid(message.to_owned()))
+    }
 }
 
 /// Returns the form in which applications hold and pass a signed token: lowercase hexadecimal.
@@ -81,9 +118,9 @@ impl Token {
         check_limit("the token's size in bytes", encoding.len(), MAX_TOKEN_BYTES)?;
         match split_signature(encoding)?.0 {
             [TOKEN_VERSION, fields @ ..] => decode_value(fields),
-            // A writer's token ends with `may_report` from version 4 on, and then with `may_send`.
+            // A writer's token ends with `may_report` in version 4. Two fields follow it in version 5.
             [version @ MIN_TOKEN_VERSION..TOKEN_VERSION, fields @ ..] => {
-                let defaults = &[0; 2][usize::from(*version == 4)..];
+                let defaults = &[0; 3][usize::from(*version == 4)..];
                 decode_value(&[fields, defaults].concat()).or_else(|_| decode_value(fields))
             }
             _ => Err(Error::Malformed(format!(

@@ -32,6 +32,8 @@ const RARE_PATHS: &[&str] = &[
     "client.resume_conflict",
     "client.revoke_completed",
     "client.rolled_back",
+    "client.slot_reset",
+    "client.token_renewed",
     "client.update",
     "client.updates_dropped",
     "client.watch_block",

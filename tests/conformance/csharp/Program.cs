@@ -66,6 +66,7 @@ async Task<object> RunCommandAsync(string[] words)
                 Standby = options.ContainsKey("standby"),
                 Reassign = options.ContainsKey("reassign"),
                 RecoveryTimeout = options.TryGetValue("recovery_ms", out var recoveryMs) ? TimeSpan.FromMilliseconds(int.Parse(recoveryMs)) : null,
+                MaxQueueDelay = options.TryGetValue("queue_ms", out var queueMs) ? TimeSpan.FromMilliseconds(int.Parse(queueMs)) : null,
                 Replay = options.ContainsKey("replay"),
                 Subscribe = options.ContainsKey("subscribe"),
             })).Number;
@@ -104,6 +105,11 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
             return "";
         case ["replace_program", var hash]:
             await game.ReplaceProgramAsync(hash);
+            return "";
+        case ["reset_slot", var resetSlot]:
+            return await game.ResetSlotAsync(int.Parse(resetSlot));
+        case ["renew_token", var token]:
+            await game.RenewTokenAsync(token);
             return "";
         case ["revoke"]:
             await game.RevokeAsync();

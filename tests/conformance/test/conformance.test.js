@@ -96,6 +96,21 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       assert.equal(await run(`read ${wallet}`), toInteger(100));
     });
 
+    test(`${sdk} renews a player's token, and gives its slot to another`, async (context) => {
+      const [run, guest] = [await startOwner(context, sdk), await startGuest(context, sdk)];
+      const [key, board] = [`${sdk}/seat`, `${sdk}/seat/board`];
+      await run(`delegate game ${key} ${key},${board} interval_ms=1000`);
+      await guest(`join first ${await run(`token game 1 ${key}`)}`);
+      const otherToken = await run(`token game 2 ${board}`);
+      await assert.rejects(guest(`renew_token first ${otherToken}`), { code: "invalid" });
+      await guest(`renew_token first ${await run(`token game 1 ${board}`)}`);
+      assert.equal(await guest(`apply first put:${board}:ann`), "1");
+      assert.equal(await run("reset_slot game 1"), "1");
+      await assert.rejects(guest(`apply first put:${board}:late`), { code: "unauthorized" });
+      await guest(`join second ${await run(`token game 1 ${board}`)}`);
+      assert.equal(await guest(`apply second put:${board}:bob`), "2");
+    });
+
     test(`${sdk} reads a private record as its owner, and as a guest after the outcome`, async (context) => {
       const [run, guest] = [await startOwner(context, sdk), await startGuest(context, sdk)];
       const key = `${sdk}/private/hand`;
@@ -312,6 +327,14 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
         assert.equal(await run("event game rolled_back"), `1 ${toInteger(1)}`);
       },
     );
+
+    addCase(`${sdk} refuses an input that it cannot send in time`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/stale`];
+      await startMatch(run, key, "queue_ms=200");
+      await waitForKill();
+      while ((await run("event game connection")) !== "reconnecting");
+      await assert.rejects(run(`apply game add:${key}:1`), { code: "unavailable" });
+    });
 
     addCase(`${sdk} replays what was not committed`, async (context) => {
       const [run, key] = [await startOwner(context, sdk), `${sdk}/replay`];

@@ -66,6 +66,8 @@ pub enum ClientCommand {
     Resume(Invocation<delegations::ResumeArguments>),
     /// Move the time at which a delegation's records are handed back.
     Extend(Invocation<delegations::ExtendArguments>),
+    /// End the tokens of a writer slot, and free it for a new player.
+    ResetSlot(Invocation<tokens::ResetSlotArguments>),
     /// Abandon a resumable delegation.
     Close(Invocation<delegations::NumberArgument>),
     /// Refuse all new delegations with a name prefix for good, and free the names' space.
@@ -139,6 +141,7 @@ impl ClientCommand {
             Self::Revoke(invocation) => invocation.run(delegations::revoke_delegation),
             Self::Resume(invocation) => invocation.run(delegations::resume_delegation),
             Self::Extend(invocation) => invocation.run(delegations::extend_delegation),
+            Self::ResetSlot(invocation) => invocation.run(tokens::reset_slot),
             Self::Close(invocation) => invocation.run(delegations::close_delegation),
             Self::RetireNames(invocation) => invocation.run(delegations::retire_names),
             Self::Outcomes(invocation) => invocation.run(feeds::show_outcomes),

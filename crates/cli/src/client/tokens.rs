@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::Args;
 use leasehold_client::{Client, KeySet, Rule, TokenOptions};
-use leasehold_protocol::{Access, DelegationNumber, SlotIndex, Token, parse_token};
+use leasehold_protocol::{Access, DelegationNumber, SlotGeneration, SlotIndex, Token, parse_token};
 use serde_json::json;
 
 use super::Context;
@@ -129,6 +129,25 @@ pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) ->
         None => handle.issue_observer_token(validity)?,
     };
     context.output.print_value(&json!({ "token": token }), |_| token.clone())
+}
+
+#[derive(Args)]
+pub struct ResetSlotArguments {
+    /// The delegation's number.
+    number: DelegationNumber,
+    /// The writer slot.
+    slot: SlotIndex,
+    /// End this generation instead of the present one, so that a repetition changes nothing.
+    #[arg(long)]
+    generation: Option<SlotGeneration>,
+}
+
+pub(super) async fn reset_slot(context: &Context, arguments: ResetSlotArguments) -> Result {
+    let ResetSlotArguments { number, slot, generation } = arguments;
+    let handle = context.client.attach_by_number(number).read_only().await?;
+    let generation = handle.reset_slot(slot, generation).await?;
+    let value = json!({ "slot": slot, "generation": generation });
+    context.output.print_value(&value, |_| format!("slot {slot} has generation {generation}"))
 }
 
 #[derive(Args)]

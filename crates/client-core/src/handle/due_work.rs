@@ -31,6 +31,7 @@ impl Handle {
         if matches!(self.outcomes.recovery, Recovery::Replay { deadline } if now >= deadline) {
             self.outcomes.recovery = Recovery::RollbackToCheckpoint;
         }
+        self.refuse_stale_transactions(context);
         let is_answered = self.outcomes.pipeline.get_in_flight_count() == 0
             && (!self.outcomes.is_recovering() || matches!(self.phase, Phase::Ended(_)));
         if matches!(self.admission, Admission::Draining) && is_answered {
@@ -146,6 +147,7 @@ impl Handle {
         *channel = Channel::Opening(address);
         let height = ledger.nodes.get_height().max(assignment.start_height);
         let token = environment.get_token(&self.credential, Some(assignment.lease), height);
+        self.renewal.iter_mut().for_each(|renewal| renewal.is_in_open = true);
         let is_closing = self.admission.get_close_reason().is_some();
         let open = Box::new(Open {
             channel: address.channel,

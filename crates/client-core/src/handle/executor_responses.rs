@@ -84,6 +84,12 @@ impl Handle {
             ExecutorResponse::Standby { standby, .. } => {
                 self.set_standby(context, standby.map(|address| *address))
             }
+            ExecutorResponse::TokenRenewed { error, .. } => {
+                self.complete_renewal(context, error.map(|error| *error));
+            }
+            ExecutorResponse::SlotsReset { generations, .. } => {
+                self.raise_slot_generations(&generations);
+            }
             ExecutorResponse::SwitchPlanned { .. } => {
                 if let Some(standby) = self.known_group.get_standby_address() {
                     let (id, is_dedicated) =
@@ -127,6 +133,7 @@ impl Handle {
     }
 
     pub(super) fn leave_channel(&mut self, context: &mut Context, next: Channel) {
+        self.answer_renewal(context, Ok(()));
         if let Phase::Active { channel, .. } = &mut self.phase {
             channel.replace_with(context, next);
             self.requests.poll_at = context.environment.now;
@@ -135,6 +142,7 @@ impl Handle {
     }
 
     fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
+        self.raise_slot_generations(&opened.slot_generations);
         let Opened { snapshot, watermark, writer, standby, .. } = opened;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let Channel::Opening(address) = *channel else { return };
@@ -159,6 +167,8 @@ impl Handle {
         }
         context.ledger.nodes.raise_height(environment.now, watermark.height);
         outcomes.report_committed(environment, watermark);
+        self.send_renewal(context);
+        let environment = &mut context.environment;
         let state = self.accept_snapshot(snapshot);
         let channel = self.phase.get_open_channel().expect("the channel has just opened");
         if !self.outcomes.complete_recovery(environment, &state) {
@@ -295,6 +305,15 @@ impl Handle {
         let environment = &mut context.environment;
         let error = match reason {
             CloseReason::Requested => return self.reopen_channel(context),
+            CloseReason::HolderRefused { .. }
+            | CloseReason::Error(Unauthorized(_) | Malformed(_))
+                if self.switch_refused_token() =>
+            {
+                if !was_open {
+                    self.slot.cancel_attempt();
+                }
+                return self.reopen_channel(context);
+            }
             CloseReason::Ended(end) => {
                 self.requests.raise_poll_height(end.height);
                 self.has_all_updates = was_open;

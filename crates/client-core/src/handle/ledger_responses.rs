@@ -82,6 +82,10 @@ impl Handle {
         if let Some(confirmation) = self.requests.pending_confirmation {
             self.requests.confirmation = confirmation;
         }
+        // Without an executor, a reset is in force as soon as the ledger has it.
+        if let Some(DelegationInfo { end: Some(_), terms, .. }) = &info {
+            self.raise_slot_generations(&terms.slot_generations);
+        }
         let is_recoverable =
             |info: &&DelegationInfo| get_continuation(info) == Some(&Continuation::Recoverable);
         self.recoverable = info.as_ref().filter(is_recoverable).cloned().map(Arc::new);

@@ -11,6 +11,7 @@ use super::channel::Channel;
 use super::group::KnownGroup;
 use super::outcomes::{Outcomes, Recovery};
 use super::pipeline::Pipeline;
+use super::queue_delay::QueueDelays;
 use super::reads::Reads;
 use super::requests::{Request, Requests};
 use super::slot::SlotHolder;
@@ -71,6 +72,9 @@ impl Handle {
             has_all_updates: false,
             created: None,
             recoverable: None,
+            renewal: None,
+            slot_generations: Default::default(),
+            queue_delays: options.max_queue_delay.map(|delay| Box::new(QueueDelays::new(delay))),
             private_prefixes: Default::default(),
             public: Default::default(),
             connection_state: ConnectionState::Connected,

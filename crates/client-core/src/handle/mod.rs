@@ -18,8 +18,10 @@ mod lifecycle;
 mod outcomes;
 mod ownership;
 mod pipeline;
+mod queue_delay;
 mod reads;
 mod recoverable;
+mod renewal;
 mod requests;
 mod slot;
 mod status;
@@ -109,6 +111,7 @@ pub(crate) struct Handle {
     reads: Reads,
     admission: Admission,
     phase: Phase,
+    queue_delays: Option<Box<queue_delay::QueueDelays>>,
     slot: SlotHolder,
     known_group: KnownGroup,
     calls: Calls,
@@ -129,6 +132,9 @@ pub(crate) struct Handle {
     private_prefixes: KeyList,
     public: protocol::PublicKeys,
     credential: Credential,
+    renewal: Option<renewal::Renewal>,
+    /// No executor that serves the delegation accepts a token of an earlier generation.
+    pub slot_generations: protocol::SlotGenerations,
     pub options: HandleOptions,
 }
 
@@ -193,6 +199,9 @@ impl Handle {
                 .inspect_err(|_| self.send_transactions(context))?;
         }
         let number = self.outcomes.pipeline.push(transaction, result);
+        if let Some(delays) = &mut self.queue_delays {
+            delays.record_submission(context.environment.now, number);
+        }
         self.send_transactions(context);
         Ok(number)
     }
@@ -338,8 +347,15 @@ impl Handle {
 
     #[inline]
     fn send_transactions(&mut self, context: &mut Context) {
+        self.refuse_stale_transactions(context);
         if let Some(channel) = self.phase.get_open_channel() {
             channel.send_transactions(context, &mut self.outcomes.pipeline);
+        }
+    }
+
+    fn raise_slot_generations(&mut self, generations: &protocol::SlotGenerations) {
+        for (slot, generation) in generations.iterate_generations() {
+            self.slot_generations.raise_generation(slot, generation);
         }
     }
 

@@ -342,6 +342,26 @@ impl Pipeline {
         Some(number)
     }
 
+    /// Removes the waiting transactions up to `last`, except those of a replay. Returns their numbers.
+    pub fn remove_unsent(&mut self, last: TransactionNumber) -> Vec<TransactionNumber> {
+        let (mut start, mut end, mut numbers) = (self.unsent, self.unsent, Vec::new());
+        while end < self.log.len()
+            && let entry = Entry::decode(&self.log[end..])
+            && entry.number <= last
+        {
+            end += entry.get_length();
+            if entry.number <= self.last_applied {
+                start = end;
+            } else {
+                self.has_finish &= entry.result.is_none();
+                numbers.push(entry.number);
+            }
+        }
+        self.log.drain(start..end);
+        self.unapplied_count -= numbers.len();
+        numbers
+    }
+
     /// Makes the applied transactions unsent again, for a replay.
     pub fn rewind_applied(&mut self) {
         assert!(self.retains_applied, "a replay needs the applied transactions");

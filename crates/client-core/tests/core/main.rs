@@ -12,6 +12,7 @@ mod recoverable;
 mod recovery;
 mod requests;
 mod routes;
+mod seats;
 mod slow_links;
 mod steps;
 mod subscribers;

@@ -28,6 +28,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
             checkpoint_interval_ms: 1000,
             weight: 1,
             closed_slots: 0,
+            slot_generations: Default::default(),
             has_standby: false,
             reassigns: false,
             recovery_timeout_ms: None,
@@ -74,6 +75,7 @@ pub fn create_snapshot(sequence: Sequence, addition_count: u32) -> Snapshot {
 pub fn create_opened(open: &Open, sequence: Sequence, addition_count: u32) -> Opened {
     let grant = SlotGrant { epoch: 0, rank: RANK, count: sequence.0, last_sequence: sequence };
     Opened {
+        slot_generations: Default::default(),
         standby: None,
         snapshot: create_snapshot(sequence, addition_count),
         watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },

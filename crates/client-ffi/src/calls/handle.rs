@@ -46,6 +46,14 @@ pub fn create_handle_call(
             let slots: Vec<_> = arguments.take("slots")?;
             to_call(async move { handle.close_slots(slots).await })
         }
+        "reset_slot" => {
+            let (slot, generation) = (arguments.take("slot")?, arguments.take("generation")?);
+            to_call(async move { handle.reset_slot(slot, generation).await })
+        }
+        "renew_token" => {
+            let token: String = arguments.take("token")?;
+            to_call(async move { handle.renew_token(token).await })
+        }
         // The remaining methods complete at once.
         "request_checkpoint" => to_call(async move {
             handle.request_checkpoint();

@@ -191,6 +191,13 @@ impl<T> HandleBuilder<T> {
         self
     }
 
+    /// Refuses a transaction, with `unavailable`, that the handle could not send within `delay`, so
+    /// that stale inputs do not apply after an outage. By default it waits without a limit.
+    pub fn max_queue_delay(mut self, delay: Duration) -> Self {
+        self.options.max_queue_delay = Some(delay);
+        self
+    }
+
     /// Makes [`buffer_bytes`](Self::buffer_bytes) limit the uncommitted transactions also without
     /// replay, and adds `byte_count` to the size of each. It is for callers that keep memory of their
     /// own per transaction.

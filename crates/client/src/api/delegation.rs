@@ -6,10 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::MAX_SLOTS;
 use leasehold_protocol::{
-    self as protocol, Access, Body, DelegationNumber, KeyList, Placement, RecordIndex, Sequence,
-    SlotIndex, TokenOptions, check_limit,
+    Access, DelegationNumber, KeyList, Placement, RecordIndex, Sequence, SlotIndex, TokenOptions,
 };
 use tokio::sync::oneshot;
 
@@ -278,12 +276,13 @@ impl Delegation {
     /// Signs a token with which [`Client::join`] opens `slot`, on this delegation and its successors.
     /// It allows only what `options` lists.
     pub fn issue_token(&self, slot: SlotIndex, options: &TokenOptions) -> Result<String> {
-        check_limit("the slot index", slot.into(), MAX_SLOTS - 1)?;
+        super::slots::check_slot(slot)?;
         if self.get_driver().update_core(|core, _| core.is_replay_enabled(self.get_id())) {
             return Err(Error::invalid("a handle with replay must be the only writer"));
         }
         let mut scope = options.to_scope()?;
         scope.may_report = self.registration.allows_player_reports;
+        scope.slot_generation = self.get_slot_generation(slot);
         if let Some(readable) = options.get_checked_readable() {
             self.driver.update_core(|core, _| {
                 core.get_privacy(self.id).expect("the handle has opened").check_readable(readable)
@@ -299,16 +298,6 @@ impl Delegation {
             Access::Observer { origin: self.get_placement().assignment.origin },
             validity,
         )
-    }
-
-    /// Invalidates every token for `slots`, and disconnects their holders.
-    pub async fn close_slots(&self, slots: impl IntoIterator<Item = SlotIndex>) -> Result<()> {
-        let slots = slots.into_iter().try_fold(0, |bits, slot| {
-            check_limit("the slot index", slot.into(), MAX_SLOTS - 1)?;
-            Ok::<u64, protocol::Error>(bits | 1 << slot)
-        })?;
-        let body = Body::CloseSlots { delegation: self.get_number(), slots };
-        self.get_client().submit_for_one(body).await
     }
 
     fn track_transaction(
@@ -345,7 +334,7 @@ impl Delegation {
         }
     }
 
-    async fn wait_with_timeout<T>(
+    pub(super) async fn wait_with_timeout<T>(
         &self,
         subject: &str,
         receiver: oneshot::Receiver<Result<T>>,
@@ -375,11 +364,11 @@ impl Delegation {
         &self.registration.client
     }
 
-    fn get_driver(&self) -> &Driver {
+    pub(super) fn get_driver(&self) -> &Driver {
         &self.driver
     }
 
-    fn get_id(&self) -> HandleId {
+    pub(super) fn get_id(&self) -> HandleId {
         self.id
     }
 }

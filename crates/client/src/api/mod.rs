@@ -8,6 +8,7 @@ mod keys;
 mod programs;
 mod quota;
 mod read;
+mod slots;
 mod stream;
 mod unopened;
 

@@ -311,6 +311,15 @@ impl Driver {
         receiver
     }
 
+    pub fn renew_token(&self, id: HandleId, token: bytes::Bytes) -> oneshot::Receiver<Result<()>> {
+        let (sender, receiver) = oneshot::channel();
+        self.update(|shared, now| match shared.core.renew_token(now, id, token) {
+            Ok(()) => shared.waiters[id].get_futures().renewal = Some(sender),
+            Err(error) => drop(sender.send(Err(error))),
+        });
+        receiver
+    }
+
     pub fn revoke_handle(&self, id: HandleId) -> oneshot::Receiver<Result<bool>> {
         let (sender, receiver) = oneshot::channel();
         self.update(|shared, now| {
@@ -395,6 +404,9 @@ impl Shared {
                 }
                 CallResult::Revoked(result) => {
                     waiters::send_result(futures.revokes.pop_front(), result)
+                }
+                CallResult::TokenRenewed(result) => {
+                    waiters::send_result(futures.renewal.take(), result)
                 }
                 CallResult::Resumed(result) => {
                     waiters::send_result(futures.resumes.pop_front(), result)

@@ -85,6 +85,7 @@ pub(super) struct Futures {
     pub reads: VecDeque<Sender<Result<Arc<State>>>>,
     pub revokes: VecDeque<Sender<Result<bool>>>,
     pub resumes: VecDeque<Sender<Result<Arc<State>>>>,
+    pub renewal: Option<Sender<Result<()>>>,
     pub closures: Vec<Sender<Result<Infallible>>>,
 }
 

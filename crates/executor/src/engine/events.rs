@@ -310,9 +310,11 @@ impl Engine {
                 self.channels.set_owner_keys(&mut self.delegations, owner, keys, height);
             }
             LeaseEvent::TermsChanged { number, terms } => {
-                self.voters.transfers.loader.set_terms(number, terms);
+                self.voters.transfers.loader.set_terms(number, &terms);
                 if let Some(index) = self.delegations.find_index(number) {
                     let has_upgrade = self.delegations[index].terms.upgrade != terms.upgrade;
+                    let has_reset =
+                        self.delegations[index].terms.slot_generations != terms.slot_generations;
                     self.delegations.set_terms(index, terms);
                     // The row of a recovery runs no program.
                     if has_upgrade && self.delegations[index].offer.is_none() {
@@ -321,6 +323,9 @@ impl Engine {
                     }
                     let height = self.feed.get_height();
                     self.channels.recheck_tokens(&mut self.delegations, index, height);
+                    if has_reset {
+                        self.channels.announce_slot_reset(&mut self.delegations, index);
+                    }
                 }
             }
             LeaseEvent::KeysAdded { number, additions } => {

@@ -247,7 +247,7 @@ impl Engine {
                 tracing::error!(group = %info.id, member_count = members.len(), "promoted without a replica");
             }
             for PromotedMember { notice, is_revoked, .. } in members {
-                context.voters.transfers.loader.skip_grant(notice);
+                context.voters.transfers.loader.skip_grant(&notice);
                 standby.groups.lost.insert_member(info.id, notice.number, height);
                 if is_revoked {
                     standby.groups.lost.record_revoke(notice.number);

@@ -30,7 +30,7 @@ impl Engine {
         if notice.group.is_none_or(|group| self.standby.groups.contains(group)) {
             self.voters.transfers.loader.add_grant(height, notice);
         } else {
-            self.voters.transfers.loader.skip_grant(notice);
+            self.voters.transfers.loader.skip_grant(&notice);
             let lost = &mut self.standby.groups.lost;
             if let Some(group) = notice.group.filter(|&group| lost.is_switched(group)) {
                 lost.insert_member(group, notice.number, height);
@@ -63,7 +63,7 @@ impl Engine {
         replica: Option<ReplicaMember>,
         now: Time,
     ) {
-        self.start_load(height, member.notice);
+        self.start_load(height, member.notice.clone());
         if member.is_revoked {
             self.voters.transfers.loader.mark_revoked(member.notice.number);
             self.hand_backs.insert_revoke(member.notice.number, height);
@@ -94,7 +94,7 @@ impl Engine {
             };
             if is_revoked {
                 self.stop_revoked(index);
-            } else if terms.end_height <= self.feed.get_height() {
+            } else if self.delegations[index].terms.end_height <= self.feed.get_height() {
                 self.delegations.end_delegation(index, Ending::TimedOut, Urgency::Final);
             }
         }

@@ -131,15 +131,15 @@ impl Engine {
 
     /// Handles an offer in the block at `height`.
     pub(super) fn answer_offer(&mut self, height: Height, offer: Box<RecoveryOffer>, now: Time) {
-        let (notice, recoveries) = (offer.notice, &mut self.recoveries);
+        let (notice, recoveries) = (offer.notice.clone(), &mut self.recoveries);
         recoveries.has_new_offer = true;
         let retained = recoveries.retained.remove(&offer.reverted_number);
         let retained = retained.filter(|retained| retained.term == offer.term);
         let Some((mut retained, lease)) = retained.zip(self.lease.get_id()) else {
-            self.voters.transfers.loader.skip_grant(notice);
+            self.voters.transfers.loader.skip_grant(&notice);
             return self.queue_decline(notice.number);
         };
-        self.voters.transfers.loader.add_grant(height, notice);
+        self.voters.transfers.loader.add_grant(height, notice.clone());
         retained.state.assignment.number = notice.number;
         retained.state.machine.set_number(notice.number);
         // No client asks for a watermark, so nothing of the base is needed before it has arrived.

@@ -196,6 +196,14 @@ impl Fixture {
         }
     }
 
+    pub fn renew_token(&mut self, writer: &Writer, token: Bytes) -> Result<(), Error> {
+        self.send_requests(writer.connection, &[ExecutorRequest::RenewToken { channel: 0, token }]);
+        match self.receive_responses(writer.connection).pop() {
+            Some(Response::TokenRenewed { error, .. }) => error.map_or(Ok(()), |error| Err(*error)),
+            response => panic!("expected TokenRenewed, not {response:?}"),
+        }
+    }
+
     pub fn expect_close(&mut self, writer: &Writer) -> CloseReason {
         let responses = self.receive_responses(writer.connection);
         responses.last().and_then(find_close_reason).expect("the last response closes the channel")

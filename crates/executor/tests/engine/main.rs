@@ -26,6 +26,7 @@ mod refusals;
 mod replays;
 mod replicas;
 mod routes;
+mod seats;
 mod slow_streams;
 mod standby;
 mod standby_placement;

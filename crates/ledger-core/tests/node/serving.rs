@@ -367,6 +367,7 @@ fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
         bytes_per_s: 1,
         may_report: true,
         may_send: false,
+        slot_generation: 0,
     };
     let writer = |origin| Access::Writer { origin, slot: 1, scope: scope.clone() };
     let scope = Scope { may_report: false, ..scope.clone() };

@@ -229,6 +229,7 @@ fn prepare_checkpoint(
     let row = Delegation {
         lineage,
         executor: base.executor.clone(),
+        terms: base.terms.clone(),
         locality: base.locality.clone(),
         public: base.public.clone(),
         upgrade_error: base.upgrade_error.clone(),

@@ -25,7 +25,7 @@ impl State {
         change: ProgramChange,
         placement: &Placement,
     ) -> Delegation {
-        let terms = self.change_program(predecessor.terms, change);
+        let terms = self.change_program(predecessor.terms.clone(), change);
         let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
         let skipped_ms = match self.get_rules().postpones_ticks_after_restore {
             true => {
@@ -38,7 +38,7 @@ impl State {
             lineage: predecessor.lineage.clone(),
             assignment,
             executor,
-            terms,
+            terms: terms.clone(),
             upgrade_error: predecessor
                 .upgrade_error
                 .clone()

@@ -32,6 +32,7 @@ mod recovery;
 mod replay;
 mod revocation;
 mod settlement;
+mod slots;
 mod temporary;
 mod unreachable;
 mod upgrades;
@@ -360,6 +361,9 @@ impl PendingBlock {
                 self.apply_resume(signer, delegations, placement, *program_change)
             }
             Body::Close(numbers) => Ok(self.apply_close(signer, numbers)),
+            &Body::ResetSlot { delegation, slot, generation } => {
+                self.apply_slot_reset(signer, delegation, slot, generation)
+            }
             Body::CloseSlots { delegation, slots } => {
                 self.apply_close_slots(signer, *delegation, *slots)
             }

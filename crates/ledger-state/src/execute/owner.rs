@@ -107,22 +107,6 @@ impl PendingBlock {
         Ok(Effect::Resumed(results))
     }
 
-    pub(super) fn apply_close_slots(
-        &mut self,
-        owner: PrincipalId,
-        number: DelegationNumber,
-        slots: u64,
-    ) -> Result<Effect, Error> {
-        let latest = self.state.find_latest_number(self.state.find_origin(number));
-        if let Some(End { continuation: Continuation::Terminal(_), .. }) =
-            self.find_owned_end(owner, latest)?
-        {
-            return Err(Error::StaleDelegation(latest));
-        }
-        self.update_terms(latest, |terms| terms.closed_slots |= slots);
-        Ok(Effect::Done)
-    }
-
     fn extend_one(
         &mut self,
         owner: PrincipalId,
@@ -248,7 +232,7 @@ impl PendingBlock {
         let row =
             self.update_delegation(number, ChangedRecords::None, |row| update(&mut row.terms));
         if row.is_active() {
-            let event = LeaseEvent::TermsChanged { number, terms: row.terms };
+            let event = LeaseEvent::TermsChanged { number, terms: row.terms.clone() };
             self.log.push_event(row.assignment.lease, event);
         }
     }

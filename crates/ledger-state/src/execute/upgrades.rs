@@ -74,7 +74,7 @@ impl PendingBlock {
             return Err(create_overload_error(reason));
         }
         let change = ProgramChange { hash: Some(hash), fuel_limit: None };
-        self.store_upgrade(number, self.state.change_program(row.terms, change), None);
+        self.store_upgrade(number, self.state.change_program(row.terms.clone(), change), None);
         Ok(())
     }
 
@@ -83,7 +83,7 @@ impl PendingBlock {
         let row = self.state.update_charged_row(number, |row| {
             row.program_status.iter_mut().for_each(|status| status.upgrade = None);
         });
-        let mut terms = row.terms;
+        let mut terms = row.terms.clone();
         if terms.upgrade.number == result.number
             && let Some(previous) = terms.upgrade.previous.take()
         {

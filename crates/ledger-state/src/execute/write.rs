@@ -206,6 +206,7 @@ impl PendingBlock {
                 checkpoint_interval_ms: request.checkpoint_interval_ms,
                 weight: request.weight,
                 closed_slots: 0,
+                slot_generations: Default::default(),
                 has_standby: request.has_standby,
                 reassigns: request.reassigns,
                 program: request.program,

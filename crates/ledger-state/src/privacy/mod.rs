@@ -146,6 +146,7 @@ impl<'a> Exposure<'a> {
             | Body::DeclineRecoveries { .. }
             | Body::Close(_)
             | Body::CloseSlots { .. }
+            | Body::ResetSlot { .. }
             | Body::Register(_)
             | Body::Expire(_)
             | Body::Administer { .. }
@@ -187,15 +188,14 @@ impl State {
         else {
             return Viewer::Anonymous;
         };
-        let (origin, slots) = match token.access {
+        let origin = match token.access {
             Access::Reader => return self.get_principal_viewer(id),
             Access::Owner { .. } => return Viewer::Anonymous,
-            Access::Writer { origin, slot, .. } => (origin, 1_u64.unbounded_shl(slot.into())),
-            Access::Observer { origin } => (origin, 0),
+            Access::Writer { origin, .. } | Access::Observer { origin } => origin,
         };
         // A watch may still be delivering the last blocks of an archived delegation.
         let is_valid = (self.find_info(self.find_latest_number(origin), false))
-            .is_some_and(|info| info.owner == id && info.terms.closed_slots & slots == 0);
+            .is_some_and(|info| info.owner == id && token.access.check_slot(&info.terms).is_ok());
         let readable = token.access.get_scope().and_then(|scope| scope.readable.as_ref());
         if is_valid { Viewer::Holder { origin, readable } } else { Viewer::Anonymous }
     }

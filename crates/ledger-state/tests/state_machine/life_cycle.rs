@@ -133,7 +133,7 @@ fn move_starts_a_successor_that_inherits_terms_and_slot_ranks() {
         [SlotState { slot: 3, count: 7, epoch_starts: vec![0, 2], rank }]
     );
     assert_eq!(grant.slots, [SlotState { slot: 3, count: 0, epoch_starts: vec![], rank }]);
-    assert_eq!((grant.sequence, notice.terms), (Sequence(2), predecessor.terms));
+    assert_eq!((grant.sequence, &notice.terms), (Sequence(2), &predecessor.terms));
 
     ledger.submit(OWNER, Body::CloseSlots { delegation: first.number, slots: 0b01 }).unwrap();
     assert_eq!(ledger.find_info(successor.number).unwrap().terms.closed_slots, 0b11);

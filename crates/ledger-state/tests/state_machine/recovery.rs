@@ -37,7 +37,7 @@ impl Match {
         (lease, list_offers(&self.ledger, lease))
     }
 
-    fn commit_recovery(&mut self, lease: LeaseId, offer: RecoveryOffer) -> Result<(), Error> {
+    fn commit_recovery(&mut self, lease: LeaseId, offer: &RecoveryOffer) -> Result<(), Error> {
         let checkpoint = Checkpoint { delegation: offer.notice.number, ..self.pending.clone() };
         self.ledger.commit_checkpoint(lease, checkpoint)
     }
@@ -75,7 +75,7 @@ fn one_checkpoint_starts_and_ends_the_successor_and_the_records_stay_unlocked() 
     let expected = (true, EndReason::LeaseExpired, Continuation::Recoverable);
     assert_eq!(game.ledger.get_end(first.number), expected);
     let (lease, offers) = game.register_holder();
-    let [offer] = offers[..] else { panic!("{offers:?}") };
+    let [offer] = &offers[..] else { panic!("{offers:?}") };
     assert_eq!((offer.reverted_number, offer.term), (first.number, None));
     game.ledger.assert_record("a", "1", None);
     assert_eq!(game.ledger.find_info(offer.notice.number), None);
@@ -125,7 +125,7 @@ fn request_of_a_principal_closes_the_recovery_before_and_after_its_offer() {
         game.ledger.submit(signer, body.clone()).unwrap();
         let closed = LeaseEvent::RecoveryClosed(offers[0].notice.number);
         assert!(game.ledger.get_events(lease).contains(&closed), "{body:?}");
-        assert!(game.commit_recovery(lease, offers[0]).is_err(), "{body:?}");
+        assert!(game.commit_recovery(lease, &offers[0]).is_err(), "{body:?}");
         assert_eq!(game.ledger.read_record("a").0.as_deref(), Some("1"), "{body:?}");
     }
 }
@@ -163,7 +163,7 @@ fn only_an_automatic_revoke_is_recoverable_and_its_recovery_returns_the_records(
             }
         };
         assert_eq!(offers.len(), usize::from(!is_final), "{is_final} {expires}");
-        for offer in offers {
+        for offer in &offers {
             game.commit_recovery(lease, offer).unwrap();
             let expected = (false, EndReason::Revoked, Continuation::Resumable);
             assert_eq!(game.ledger.get_end(offer.notice.number), expected);
@@ -205,12 +205,12 @@ fn each_lease_of_the_holder_gets_a_new_number_until_five_minutes_have_passed() {
     game.ledger.advance_blocks(TIMEOUT_BLOCKS - 2);
     let (lease, offers) = game.register_holder();
     assert!(offers[0].notice.number > lost_offers[0].notice.number);
-    assert!(game.commit_recovery(lease, lost_offers[0]).is_err());
+    assert!(game.commit_recovery(lease, &lost_offers[0]).is_err());
     while game.get_continuation() == Continuation::Recoverable {
         game.ledger.advance_blocks(1);
     }
     assert_eq!(game.ledger.get_height(), deadline);
-    assert!(game.commit_recovery(lease, offers[0]).is_err());
+    assert!(game.commit_recovery(lease, &offers[0]).is_err());
 }
 
 #[test]
@@ -264,7 +264,7 @@ fn reassignment_yields_only_to_a_holder_that_has_a_lease() {
     let (lease, offers) = game.register_holder();
     game.ledger.register_lease("other");
     assert_eq!(game.get_continuation(), Continuation::Recoverable);
-    game.commit_recovery(lease, offers[0]).unwrap();
+    game.commit_recovery(lease, &offers[0]).unwrap();
     assert_eq!(game.ledger.read_record("a").0.as_deref(), Some("2"));
 }
 
@@ -283,8 +283,8 @@ fn recovered_finish_pays_its_credits_once_and_no_refund() {
     ledger.expire_lease(first.lease);
     let mut game = Match { ledger, first, pending };
     let (lease, offers) = game.register_holder();
-    game.commit_recovery(lease, offers[0]).unwrap();
-    assert!(game.commit_recovery(lease, offers[0]).is_err());
+    game.commit_recovery(lease, &offers[0]).unwrap();
+    assert!(game.commit_recovery(lease, &offers[0]).is_err());
     assert!(game.ledger.resume_delegation(offers[0].notice.number).is_err());
     game.ledger.submit(OWNER, Body::Close(vec![first.number])).ok();
     assert_eq!(["ann", "bank", "pool"].map(|key| read_balance(&game.ledger, key).0), [90, 110, 0]);
@@ -303,7 +303,7 @@ fn full_quota_closes_the_recovery_as_it_refuses_a_resume() {
     game.ledger.expire_lease(game.first.lease);
     let (lease, offers) = game.register_holder();
     game.ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(1))).unwrap();
-    assert_matches!(game.commit_recovery(lease, offers[0]), Err(Error::Unavailable(_)));
+    assert_matches!(game.commit_recovery(lease, &offers[0]), Err(Error::Unavailable(_)));
     assert_eq!(game.get_continuation(), Continuation::Resumable);
     game.ledger.assert_record("a", "1", None);
 }

@@ -371,9 +371,14 @@ impl DelegationMachine {
         self.ending.is_some()
     }
 
-    /// Keeps one token's holder from using the epochs that the owner and other slots need.
-    pub fn check_epoch_reserve(&self, claim: &SlotClaim) -> Result<(), Error> {
-        self.slots.check_epoch_reserve(claim)
+    /// Keeps one token's holder from using the epochs that the owner and other slots need. The
+    /// slot's first `earlier_count` epochs were those of other players.
+    pub fn check_epoch_reserve(
+        &self,
+        claim: &SlotClaim,
+        earlier_count: usize,
+    ) -> Result<(), Error> {
+        self.slots.check_epoch_reserve(claim, earlier_count)
     }
 
     /// Makes the claimant the slot's holder.

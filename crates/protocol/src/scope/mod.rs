@@ -37,6 +37,8 @@ pub struct Scope {
     pub may_report: bool,
     /// Allows messages, which count toward the rates as transactions do.
     pub may_send: bool,
+    /// The token ends when the owner resets its slot from this generation.
+    pub slot_generation: crate::SlotGeneration,
 }
 
 impl Scope {

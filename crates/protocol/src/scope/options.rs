@@ -95,6 +95,7 @@ impl TokenOptions {
             bytes_per_s,
             may_report: true,
             may_send,
+            slot_generation: 0,
         };
         scope.check_limits()?;
         scope.resolve_keys(&KeyList::default()).check_integer_fields()?;

@@ -27,6 +27,7 @@ pub enum TransactionKind {
     ReplaceProgram,
     WithdrawRevoke,
     DeclineRecoveries,
+    ResetSlot,
 }
 
 impl TransactionKind {
@@ -42,6 +43,7 @@ impl TransactionKind {
             Self::Resume => "resume",
             Self::Close => "close",
             Self::CloseSlots => "close_slots",
+            Self::ResetSlot => "reset_slot",
             Self::Register => "register",
             Self::Commit => "commit",
             Self::Reassign => "reassign",

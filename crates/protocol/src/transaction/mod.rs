@@ -129,6 +129,13 @@ pub enum Body {
         lease: LeaseId,
         numbers: Vec<DelegationNumber>,
     },
+    /// Ends `generation` of a slot of the latest delegation with this one's name, and opens the slot
+    /// if it is closed. It succeeds without a change if that was the last generation to end.
+    ResetSlot {
+        delegation: DelegationNumber,
+        slot: crate::SlotIndex,
+        generation: crate::SlotGeneration,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -313,6 +320,7 @@ impl Body {
             Self::Resume { .. } => TransactionKind::Resume,
             Self::Close(_) => TransactionKind::Close,
             Self::CloseSlots { .. } => TransactionKind::CloseSlots,
+            Self::ResetSlot { .. } => TransactionKind::ResetSlot,
             Self::Register(_) => TransactionKind::Register,
             Self::Commit(_) => TransactionKind::Commit,
             Self::Expire(Expiry::Reassign(_)) => TransactionKind::Reassign,
@@ -357,6 +365,7 @@ impl Body {
             | Self::ReportUnreachable(UnreachableReport::Lease(_))
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: None, .. })
             | Self::CloseSlots { .. }
+            | Self::ResetSlot { .. }
             | Self::Expire(Expiry::Revoked { .. } | Expiry::AutomaticRevokes { .. }) => 1,
             Self::Register(_)
             | Self::Expire(Expiry::Lease(_))

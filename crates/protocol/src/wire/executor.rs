@@ -87,6 +87,8 @@ pub enum ExecutorRequest<'a> {
     OpenWithFence { open: Box<Open>, fence: FenceCondition },
     /// Answers `EchoRequest`. Unlike a `Ping`, it cannot have been sent before that.
     Echo(u64),
+    /// Replaces the channel's token. Answered with `TokenRenewed`.
+    RenewToken { channel: ChannelId, token: Bytes },
 }
 
 /// Limits whom a new holder's open may fence.
@@ -246,6 +248,16 @@ pub enum ExecutorResponse<'a> {
     },
     /// The client answers with `Echo` and the same number at once.
     EchoRequest(u64),
+    /// With an `error`, the channel keeps its token.
+    TokenRenewed {
+        channel: ChannelId,
+        error: Option<Box<Error>>,
+    },
+    /// For an owner's channel, once the executor refuses the tokens of earlier generations.
+    SlotsReset {
+        channel: ChannelId,
+        generations: crate::SlotGenerations,
+    },
 }
 
 /// The delegation's last committed checkpoint.
@@ -263,6 +275,7 @@ pub struct Opened {
     pub watermark: Watermark,
     pub writer: Option<SlotGrant>,
     pub standby: Option<StandbyAddress>,
+    pub slot_generations: crate::SlotGenerations,
 }
 
 /// An attached standby, which continues the delegation if its executor fails.

@@ -16,6 +16,7 @@ mod reservations;
 mod revokes;
 mod rollbacks;
 mod scratch;
+pub mod seats;
 mod snapshots;
 mod standbys;
 mod timers;
@@ -50,6 +51,7 @@ pub struct Checker {
     recoveries: recoveries::RecoveryHistory,
     pub refusals: refusals::RefusalHistory,
     pub revokes: revokes::RevokeHistory,
+    pub seats: seats::Seats,
     unreachable: unreachable::UnreachableHistory,
     outputs: standbys::OutputHistory,
     pub failovers: failovers::FailoverHistory,
@@ -76,6 +78,7 @@ impl Checker {
             recoveries: Default::default(),
             refusals: Default::default(),
             revokes: Default::default(),
+            seats: Default::default(),
             unreachable: Default::default(),
             outputs: Default::default(),
             failovers: Default::default(),

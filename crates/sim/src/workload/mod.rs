@@ -60,6 +60,7 @@ enum Request {
         filter: WatchFilter,
         height: Height,
     },
+    ResetSlot(crate::checker::seats::Seat, leasehold_protocol::SlotGeneration),
     /// Its effect shows in the events of handles.
     Control,
 }
@@ -287,6 +288,10 @@ impl Workload {
                     context.checker.check_resume((self.process, id), state, sender);
                     state.into_iter().for_each(|state| self.check_resumed(context, id, state));
                 }
+                CallResult::TokenRenewed(result) => context.increment_counter(match result {
+                    Ok(()) => "client.token_renewed",
+                    Err(_) => "client.renewal_refused",
+                }),
                 CallResult::Revoked(_) => {
                     context.increment_counter("client.revoke_completed");
                 }
@@ -347,7 +352,11 @@ impl Workload {
                 "client.watch_ended"
             }
             (Request::Read { .. } | Request::Probe { .. }, Err(_)) => "client.read_failed",
-            (Request::Control, _) => "client.control",
+            (Request::ResetSlot(seat, generation), Ok(_)) => {
+                checker.seats.record_success(seat, generation);
+                "client.slot_reset"
+            }
+            (Request::Control | Request::ResetSlot(..), _) => "client.control",
             (_, Ok(reply)) => panic!("request {id} gets the unexpected reply {reply:?}"),
         };
         context.increment_counter(counter);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use leasehold_protocol::wire::{SlotClaim, Snapshot};
 use leasehold_protocol::{
     Access, Assignment, ChainId, Error, Height, KeyList, KeyTable, PublicKey, ReadFilter,
-    RecordSet, ResolvedScope, Terms, Time, Token, check_limit,
+    RecordSet, ResolvedScope, Scope, Terms, Time, Token, check_limit,
 };
 
 use super::rate_limit::{Holder, RateLimiter};
@@ -17,6 +17,9 @@ const MAX_OBSERVERS: usize = 1024;
 const RESERVED_OBSERVERS: usize = 256;
 /// Also all that the tokens of one slot get, since they could amplify their own writes.
 const MIN_OBSERVERS_PER_TOKEN: usize = 4;
+
+/// What matching one key against one rule counts toward a connection's turn.
+pub(in crate::engine) const RULE_KEY_BYTES: usize = 16;
 
 /// A token whose chain and signature are valid.
 pub(in crate::engine) struct VerifiedToken {
@@ -64,15 +67,18 @@ pub(in crate::engine) struct Proposal<'a> {
 }
 
 impl Authorization {
-    /// Checks that the token is for this delegation and `claim`. The executor is at `height`.
+    /// Checks that the token is for this delegation and `claim`. The executor is at `height`. Adds
+    /// its work to `work_bytes`.
     pub fn from_token(
         verified: Arc<VerifiedToken>,
-        assignment: &Assignment,
-        keys: &KeyList,
+        (assignment, keys): (&Assignment, &KeyList),
         claim: Option<&SlotClaim>,
         height: Height,
+        work_bytes: &mut usize,
     ) -> Result<Self, Error> {
         let Token { access, valid_until_height, .. } = &verified.token;
+        let count_rules = |scope: &Scope| scope.rules.len() + usize::from(scope.readable.is_some());
+        *work_bytes += access.get_scope().map_or(0, count_rules) * keys.len() * RULE_KEY_BYTES;
         let problem = match (access, claim) {
             (Access::Reader, _) => "the token is only for reading the ledger".to_owned(),
             (Access::Owner { lease }, _) if *lease != assignment.lease => {
@@ -119,6 +125,10 @@ impl Authorization {
         !matches!(self.verified.token.access, Access::Observer { .. })
     }
 
+    pub fn get_access(&self) -> &Access {
+        &self.verified.token.access
+    }
+
     pub fn get_signer(&self) -> &PublicKey {
         &self.verified.token.signer
     }
@@ -143,12 +153,7 @@ impl Authorization {
             _ if self.get_last_height() < height => {
                 format!("the token expired at height {}", self.get_last_height())
             }
-            Access::Writer { slot, .. }
-                if terms.closed_slots.unbounded_shr(slot.into()) & 1 == 1 =>
-            {
-                format!("the owner closed slot {slot}")
-            }
-            _ => return Ok(()),
+            ref access => return access.check_slot(terms),
         };
         Err(Error::Unauthorized(problem))
     }

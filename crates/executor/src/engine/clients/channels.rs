@@ -458,6 +458,18 @@ impl Channels {
         }
     }
 
+    /// Tells the owner's handles which generations to put into new tokens.
+    pub fn announce_slot_reset(&mut self, delegations: &mut Delegations, index: DelegationIndex) {
+        let Delegation { channels, terms, .. } = &delegations[index];
+        for &address @ ChannelAddress { channel, .. } in channels {
+            if self.connections.get_channel(address).authorization.is_owner() {
+                let generations = terms.slot_generations.clone();
+                self.send_message(address, &ExecutorResponse::SlotsReset { channel, generations });
+            }
+        }
+        self.close_slow_consumers(delegations);
+    }
+
     pub fn set_owner_keys(
         &mut self,
         delegations: &mut Delegations,

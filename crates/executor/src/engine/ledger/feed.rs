@@ -15,6 +15,7 @@ const MAX_PACED_DRAIN_BLOCKS: u64 = 50;
 const MAX_RENEWAL_LEAD_BLOCKS: u64 =
     FEED_RETENTION_BLOCKS - MAX_LEASE_TTL_BLOCKS - LEADER_GRACE_BLOCKS - 1;
 
+#[allow(clippy::large_enum_variant, reason = "an item is only a return value")]
 pub(in crate::engine) enum FeedItem {
     Event(Height, LeaseEvent),
     EndOfBlock(Height),

@@ -72,9 +72,9 @@ impl Load {
             is_revoked: false,
             height,
             start,
+            requested_count: notice.is_none().then(|| announced.count - 1),
             notice,
             announced,
-            requested_count: notice.is_none().then(|| announced.count - 1),
             grant: None,
             next_addition: announced.count,
             additions: BTreeMap::new(),
@@ -97,7 +97,8 @@ impl Load {
         let is_consecutive = |&(expected, &number): &(u32, &u32)| expected == number;
         let count = (self.next_addition..).zip(self.additions.keys()).take_while(is_consecutive);
         let end = self.next_addition + count.count() as u32;
-        let required = self.notice.map_or(self.next_addition, |notice| notice.additions.count);
+        let required =
+            self.notice.as_ref().map_or(self.next_addition, |notice| notice.additions.count);
         if end <= required {
             return None;
         }
@@ -232,7 +233,7 @@ impl Loader {
     }
 
     /// Counts a grant that will not be read as loaded, because the ledger has added it to the intake.
-    pub fn skip_grant(&mut self, notice: GrantNotice) {
+    pub fn skip_grant(&mut self, notice: &GrantNotice) {
         self.granted_bytes += u64::from(notice.byte_count);
         self.loaded_bytes += u64::from(notice.byte_count);
     }
@@ -253,9 +254,9 @@ impl Loader {
         self.request_additions(number);
     }
 
-    pub fn set_terms(&mut self, number: DelegationNumber, terms: Terms) {
+    pub fn set_terms(&mut self, number: DelegationNumber, terms: &Terms) {
         let notice = self.loads.get_mut(&number).and_then(|load| load.notice.as_mut());
-        notice.into_iter().for_each(|notice| notice.terms = terms);
+        notice.into_iter().for_each(|notice| notice.terms = terms.clone());
     }
 
     /// Returns false if it cancels the read of an addition.

@@ -4,4 +4,5 @@ mod calls;
 pub(super) mod lookahead;
 pub(super) mod opening;
 pub(super) mod reads;
+mod renewal;
 pub(super) mod turn;

@@ -10,7 +10,7 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{Error, Height, LeaseId, SlotIndex, Time, check_limit};
 
-use crate::engine::clients::authorization::Authorization;
+use crate::engine::clients::authorization::{Authorization, RULE_KEY_BYTES};
 use crate::engine::clients::channel_output::Window;
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::connection::{Channel, ChannelAddress, ConnectionId};
@@ -22,8 +22,6 @@ use crate::engine::state::delegations::{DelegationIndex, Delegations};
 const MAX_DEFERRED_BYTES: usize = 2 * 1024 * 1024;
 /// What an open counts toward its connection's turn, besides its snapshot.
 const OPEN_BYTES: usize = 512;
-/// The same for matching one key against one rule of a token.
-const RULE_KEY_BYTES: usize = 16;
 /// A client pings about once a second, and replaces a stalled connection only after 1.25 s.
 const OBSERVER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -168,27 +166,22 @@ impl Opening<'_> {
         let verified = tokens.verify_token(connection, &self.open.token, work_bytes)?;
         let delegation = &self.delegations[index];
         let (keys, claim) = (delegation.machine.get_keys().get_original_keys(), self.open.writer);
-        let rule_count = verified
-            .token
-            .access
-            .get_scope()
-            .map_or(0, |scope| scope.rules.len() + usize::from(scope.readable.is_some()));
-        let snapshot_bytes = delegation.count_snapshot_bytes();
-        *work_bytes += snapshot_bytes + rule_count * keys.len() * RULE_KEY_BYTES;
-        let authorization = Authorization::from_token(
-            verified,
-            &delegation.assignment,
-            keys,
-            claim.as_ref(),
-            self.height,
-        )?;
+        *work_bytes += delegation.count_snapshot_bytes();
+        let subject = (&delegation.assignment, keys);
+        let authorization =
+            Authorization::from_token(verified, subject, claim.as_ref(), self.height, work_bytes)?;
         tokens.check_validity(&authorization, delegation, self.height)?;
         if self.open.replays && delegation.terms.program.is_some() {
             return Err(Error::program_replay());
         }
         match claim {
             Some(_) if authorization.is_owner() => {}
-            Some(claim) => delegation.machine.check_epoch_reserve(&claim)?,
+            Some(claim) => {
+                let earlier_count = delegation.reset_epoch_counts.get(&claim.slot);
+                delegation
+                    .machine
+                    .check_epoch_reserve(&claim, earlier_count.copied().unwrap_or(0))?
+            }
             None => self.admit_observer(index, &authorization)?,
         }
         Ok(authorization)
@@ -260,6 +253,7 @@ impl Opening<'_> {
             snapshot,
             watermark: delegation.committed.get_watermark(slot),
             writer,
+            slot_generations: delegation.terms.slot_generations.clone(),
             standby: gate.and_then(|gate| self.channels.gates[gate.into()].standby.clone()),
         });
         self.channels.send_message(address, &ExecutorResponse::Opened { channel: id, opened });

@@ -157,6 +157,9 @@ impl Turn<'_> {
                 return self.open_channel(open, fence);
             }
             ExecutorRequest::Read { channel } => return self.send_snapshot(channel),
+            ExecutorRequest::RenewToken { channel, token } => {
+                return self.renew_token(channel, &token);
+            }
             ExecutorRequest::Checkpoint { channel } => self.request_checkpoint(channel),
             ExecutorRequest::Close { channel } => {
                 self.close_channel(channel, CloseReason::Requested)

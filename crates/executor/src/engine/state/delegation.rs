@@ -78,6 +78,8 @@ pub(in crate::engine) struct Delegation {
     pub former_writer_contact: Time,
     /// The slots whose holder's open waits for its fence to commit, with the height of its last retry.
     pub waiting_slots: BTreeMap<SlotIndex, Height>,
+    /// The epochs that each slot had at its last reset on this executor.
+    pub reset_epoch_counts: BTreeMap<SlotIndex, usize>,
 }
 
 impl Delegation {
@@ -113,6 +115,7 @@ impl Delegation {
             serial: 0,
             former_writer_contact: Time::ZERO,
             waiting_slots: BTreeMap::new(),
+            reset_epoch_counts: BTreeMap::new(),
         }
     }
 

@@ -140,7 +140,7 @@ impl Delegations {
         let is_finished = state.machine.resume_applying();
         let is_changed = state.machine.get_sequence() > member.committed_sequence;
         let (committed, terms) =
-            (CommittedState::from_promotion(member, &state.machine), member.notice.terms);
+            (CommittedState::from_promotion(member, &state.machine), member.notice.terms.clone());
         // The writers need time to arrive before a report of an unreachable executor counts.
         let index = self.insert(Delegation {
             former_writer_contact: now,
@@ -158,7 +158,7 @@ impl Delegations {
         self.schedule.set_awaiting_base(index, true);
         if is_changed {
             // The uncommitted transactions are at most as old as the last checkpoint.
-            let interval = Duration::from_millis(terms.checkpoint_interval_ms.into());
+            let interval = Duration::from_millis(member.notice.terms.checkpoint_interval_ms.into());
             let block_count = (height.count_since(member.committed_height))
                 .min(MAX_INHERITED_AGE_BLOCKS.max(count_blocks(interval)));
             self.schedule.mark_changed(index, 0, now - BLOCK_TIME * block_count as u32);
@@ -224,11 +224,20 @@ impl Delegations {
     }
 
     pub fn set_terms(&mut self, index: DelegationIndex, terms: Terms) {
-        let previous = std::mem::replace(&mut self.table[index].terms, terms);
+        let Delegation { terms: previous, machine, reset_epoch_counts, .. } =
+            &mut self.table[index];
         if self.end_heights.remove(&(previous.end_height, index)) {
             self.end_heights.insert((terms.end_height, index));
         }
+        for slot in machine.get_slots() {
+            let get_generation =
+                |terms: &Terms| terms.slot_generations.get_generation(slot.get_index());
+            if get_generation(previous) != get_generation(&terms) {
+                reset_epoch_counts.insert(slot.get_index(), slot.get_progress().epoch_count);
+            }
+        }
         self.schedule.set_terms(index, &terms);
+        *previous = terms;
     }
 
     #[inline(always)]

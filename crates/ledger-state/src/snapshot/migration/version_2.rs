@@ -215,6 +215,7 @@ impl From<Terms> for protocol::Terms {
             checkpoint_interval_ms: old.checkpoint_interval_ms,
             weight: old.weight,
             closed_slots: old.closed_slots,
+            slot_generations: Default::default(),
             has_standby: old.has_standby,
             reassigns: old.reassigns,
             recovery_timeout_ms: None,

@@ -111,6 +111,9 @@ impl Workload {
                     let pending = handle.pending.get_mut(&number);
                     let pending = pending.expect("P1: `Applied` follows a transaction's outcome");
                     context.checker.check_applied(delegation, pending.send_time);
+                    if let Some(token) = &handle.token {
+                        context.checker.seats.check_applied(&token.access, pending.send_time);
+                    }
                     pending.is_applied = true;
                 }
                 if is_sequence_exact { "client.applied" } else { "client.applied_without_ack" }

@@ -1,6 +1,7 @@
 //! The workload's matches, and what their handles submit.
 
 mod events;
+mod seats;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -106,6 +107,7 @@ impl Workload {
             replays,
             replay_timeout: Duration::from_secs(if context.rng.random() { 2 } else { 60 }),
             buffer_bytes: if context.rng.random_ratio(1, 4) { 600 } else { 1 << 20 },
+            max_queue_delay: context.rng.random_ratio(1, 5).then_some(Duration::from_millis(300)),
             ..HandleOptions::default()
         };
         let handle = Handle {
@@ -250,7 +252,11 @@ impl Workload {
         } else {
             let slot = Some(context.rng.random_range(0..3)).filter(|slot| *slot > 0);
             let access = match slot {
-                Some(slot) => Access::Writer { origin, slot, scope: create_player_scope() },
+                Some(slot) => {
+                    let slot_generation = delegation.terms.slot_generations.get_generation(slot);
+                    let scope = Scope { slot_generation, ..create_player_scope() };
+                    Access::Writer { origin, slot, scope }
+                }
                 None => Access::Observer { origin },
             };
             let key = get_key(target.owner);
@@ -273,6 +279,7 @@ impl Workload {
             let Handle { is_owner, is_writer, .. } = self.handles[&id];
             let Some(started) = self.core.get_started(id) else { continue };
             let number = started.assignment.number;
+            self.play_seats(context, now, id);
             match context.rng.random_range(0..2000) {
                 ..200 if context.phase == Phase::Completion => {
                     self.submit_transfer(context, id, true)
