@@ -64,6 +64,7 @@ Read or seen once, without a case.
 
 ## Targets that are missed
 
+- The browser bundle exceeds the 200 kB that 0.1.0 documented. Its test now allows 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
 - `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.6 to 2.0 s, because the ledger nodes lack cores ([where the time goes](where-the-time-goes.md)).
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).

@@ -52,6 +52,19 @@ The lengths of the 2,463 functions did not compress. A mark at each function's e
 LLVM inlines every function that has one caller, even at `opt-level = "z"`, which made functions of 25 kB. Their large frames give equal code different offsets and locals.
 Limits of 32, 96 and 256 bytes on an inlined frame saved 3.7, 5.6 and 4.2 kB of the compressed module, while the uncompressed bundle grew by 8 kB at 96.
 
+### The limit is 230 kB
+
+Seats took the bundle from 199 to 204 kB, and history, presence, deltas and relays each need as much. These did not make that room, so the documented limit rose from 200 kB. One build each, against a module of 191.8 kB:
+
+| Option | Change | Why not |
+|---|---|---|
+| `-max-store-memcpy=1`, which copies structs with `memory.copy` | -4.3 kB | A call into the engine for each small copy, on the hot path. Its cost was not measured. |
+| No strength reduction, partial redundancy elimination or hoisting | -2 kB | Too little for slower loops |
+| The IR outliner, merged functions, other inlining costs, SIMD | 0 to +4 kB | |
+| Context mixing and an arithmetic coder in place of the five streams | -10 kB | Its model took 760 ms on a busy host, against 35 ms. |
+
+The largest parts of the code are the decoders (73 kB uncompressed), the asynchronous API (54 kB) and its C calls (44 kB). An entry point for players, without signing and the owner's calls, was not tried.
+
 ## Progress on a slow link
 
 A browser shows nothing of a WebSocket message until all of it has arrived, so a 448 KiB snapshot at 768 kbit/s looked like 5 s of silence.

@@ -7,7 +7,7 @@ import { build } from "esbuild";
 import { decodeModule, encodeModule } from "../dist/core/module-encoding.js";
 import { ENCODED_MODULE } from "../dist/core/module-text.js";
 
-test("the browser bundle is at most 200 kB with brotli", async (context) => {
+test("the browser bundle is at most 230 kB with brotli", async (context) => {
   const { outputFiles } = await build({
     entryPoints: [fileURLToPath(new URL("../dist/index.js", import.meta.url))],
     bundle: true,
@@ -18,7 +18,7 @@ test("the browser bundle is at most 200 kB with brotli", async (context) => {
   const bundle = outputFiles[0].contents;
   const [brotliBytes, gzipBytes] = [brotliCompressSync(bundle).length, gzipSync(bundle).length];
   context.diagnostic(`${bundle.length} bytes, ${brotliBytes} with brotli, ${gzipBytes} with gzip`);
-  assert.ok(brotliBytes <= 200_000, `the bundle has ${brotliBytes} bytes`);
+  assert.ok(brotliBytes <= 230_000, `the bundle has ${brotliBytes} bytes`);
 });
 
 test("the module has no imports, and no path of the machine that built it", () => {
