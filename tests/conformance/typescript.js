@@ -117,7 +117,7 @@ const HANDLE_COMMANDS = {
     await game.finish(buildTransaction(operations), result);
   },
   replace_program: ({ game }, hash) => game.replaceProgram(hash),
-  reset_slot: ({ game }, slot) => game.resetSlot(Number(slot)),
+  reset_slot: async ({ game }, slot) => [await game.resetSlot(Number(slot))],
   renew_token: ({ game }, token) => game.renewToken(token),
   revoke: ({ game }) => game.revoke(),
   abandon: ({ game }) => game.abandon(),

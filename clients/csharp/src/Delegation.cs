@@ -111,8 +111,8 @@ public sealed class Delegation : IDisposable
     /// Frees the slot for a new player: its tokens so far end, and their holder is disconnected. It ends <paramref name="generation"/>,
     /// or else the present one, and returns the next. Ending one again changes nothing.
     /// </summary>
-    public Task<long> ResetSlotAsync(int slot, long? generation = null, CancellationToken cancellation = default) =>
-        driver.CallAsync<long>(Id, "reset_slot", new() { ["slot"] = slot, ["generation"] = generation }, cancellation);
+    public Task<ulong> ResetSlotAsync(int slot, ulong? generation = null, CancellationToken cancellation = default) =>
+        driver.CallAsync<ulong>(Id, "reset_slot", new() { ["slot"] = slot, ["generation"] = generation }, cancellation);
 
     /// <summary>Replaces the token of a joined handle without a reconnect. After an error it keeps its own.</summary>
     public Task RenewTokenAsync(string token, CancellationToken cancellation = default) =>

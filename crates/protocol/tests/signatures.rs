@@ -77,7 +77,7 @@ fn accepts_a_token_of_an_earlier_version_without_the_right_to_report() {
     let (signer, origin) = (key.get_public_key(), DelegationNumber(4));
     let scope = Scope { may_report: false, ..TokenOptions::for_calls().to_scope().unwrap() };
     let accesses =
-        [(Access::Writer { origin, slot: 2, scope }, 2), (Access::Observer { origin }, 0)];
+        [(Access::Writer { origin, slot: 2, scope }, 3), (Access::Observer { origin }, 0)];
     for (access, added_bytes) in accesses {
         let token = Token { chain_id: CHAIN_ID, signer, valid_until_height: Height(9), access };
         for version in [2u8, 3] {
@@ -98,7 +98,7 @@ fn accepts_a_token_of_version_4_without_the_right_to_send() {
     let access = Access::Writer { origin, slot: 2, scope };
     let token = Token { chain_id: CHAIN_ID, signer, valid_until_height: Height(9), access };
     let mut encoding = wire::encode_value(&(4u8, &token));
-    encoding.truncate(encoding.len() - 1);
+    encoding.truncate(encoding.len() - 2);
     encoding.extend(key.sign_digest(&SignaturePurpose::Token.compute_digest(&encoding)));
     assert_eq!(Token::verify(&encoding, CHAIN_ID), Ok(token));
 }
