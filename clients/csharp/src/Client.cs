@@ -48,6 +48,24 @@ public sealed class Client(ClientOptions options) : IDisposable
     public IAsyncEnumerable<OutcomeEntry> FollowOutcomesAsync(ulong? afterCursor = null, ulong? owner = null, CancellationToken cancellation = default) =>
         driver.IterateStream("follow_outcomes", new() { ["after_cursor"] = afterCursor, ["owner"] = owner }, entry => new OutcomeEntry(entry), cancellation);
 
+    /// <summary>
+    /// Yields every settled change under the prefix after the height once, in whole blocks, from any archive.
+    /// Without a height it begins with the existing records. Fails with <c>gap</c> rather than skip one.
+    /// </summary>
+    public IAsyncEnumerable<ChangeBatch> FollowChangesAsync(string prefix, ulong? afterHeight = null, CancellationToken cancellation = default) =>
+        driver.IterateStream("follow_changes", new() { ["prefix"] = prefix, ["after_height"] = afterHeight }, batch => new ChangeBatch(batch), cancellation);
+
+    /// <summary>Yields the changes of the key after the height, or all that are retained, oldest first.</summary>
+    public async IAsyncEnumerable<Change> ReadHistoryAsync(string key, ulong? afterHeight = null, [EnumeratorCancellation] CancellationToken cancellation = default)
+    {
+        do
+        {
+            var page = await CallAsync<Fields>("read_history", new() { ["key"] = key, ["after_height"] = afterHeight }, cancellation).ConfigureAwait(false);
+            foreach (var change in page.GetList<Fields>("changes")) yield return new Change(change);
+            afterHeight = page.Get<ulong?>("next_after");
+        } while (afterHeight != null);
+    }
+
     /// <summary>Locks the keys and opens a handle. It is idempotent on the name, so a retry charges no fee.</summary>
     public Task<Delegation> DelegateAsync(string name, DelegateOptions options, CancellationToken cancellation = default) =>
         OpenHandleAsync("delegate", "name", name, options, cancellation);

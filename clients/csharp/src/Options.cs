@@ -15,6 +15,9 @@ public sealed class ClientOptions
 
     public IReadOnlyList<string>? Replicas { get; set; }
 
+    /// <summary>The same for the archives, which the feed of changes and a key's history need.</summary>
+    public IReadOnlyList<string>? Archives { get; set; }
+
     /// <summary>The path of the certificate authority. With it, every connection uses TLS.</summary>
     public string? CertificateAuthority { get; set; }
 
@@ -33,6 +36,7 @@ public sealed class ClientOptions
         ["chain_id"] = ChainId,
         ["voters"] = Voters,
         ["replicas"] = Replicas,
+        ["archives"] = Archives,
         ["ca"] = CertificateAuthority,
         ["key"] = Key,
         ["token"] = Token,

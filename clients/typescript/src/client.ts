@@ -23,7 +23,15 @@ import type {
 } from "./options.js";
 import { Records, type RecordsFields } from "./records.js";
 import { toBytes, Transaction } from "./transaction.js";
-import type { Assignment, DelegationInfo, LeaseInfo, OutcomeEntry, Receipt } from "./types.js";
+import type {
+  Assignment,
+  Change,
+  ChangeBatch,
+  DelegationInfo,
+  LeaseInfo,
+  OutcomeEntry,
+  Receipt,
+} from "./types.js";
 
 /** Conflicting updates spread their next attempts over about one block. */
 const MAX_UPDATE_BACKOFF_MS = 400;
@@ -51,6 +59,7 @@ export class Client {
     const {
       chainId,
       ledgerUrls,
+      archiveUrls = [],
       key,
       token,
       timeoutMs = 30_000,
@@ -61,7 +70,10 @@ export class Client {
         'this runtime has no WebSocket: pass createSocket, or use connect from "@leasehold/client/node"',
       );
     }
-    this.#driver = new Driver({ ledgerUrls, createSocket }, { chainId, key, token, timeoutMs });
+    this.#driver = new Driver(
+      { ledgerUrls, archiveUrls, createSocket },
+      { chainId, key, token, timeoutMs },
+    );
     this.#timeoutMs = timeoutMs;
     if ("addEventListener" in globalThis) addEventListener("pagehide", this.#handlePageHide);
   }
@@ -153,6 +165,27 @@ export class Client {
   ): AsyncGenerator<OutcomeEntry, never> {
     const entries = this.#driver.iterateStream("follow_outcomes", { afterCursor, owner });
     return entries as AsyncGenerator<OutcomeEntry, never>;
+  }
+
+  /**
+   * Yields every settled change under `prefix` after `afterHeight` once, in whole blocks, from any
+   * archive. Without a height it begins with the existing records. Throws `gap` rather than skip.
+   */
+  followChanges(prefix: string, afterHeight?: number | null): AsyncGenerator<ChangeBatch, never> {
+    const batches = this.#driver.iterateStream("follow_changes", { prefix, afterHeight });
+    return batches as AsyncGenerator<ChangeBatch, never>;
+  }
+
+  /** Yields the changes of `key` after `afterHeight`, or all that are retained, oldest first. */
+  async *readHistory(key: string, afterHeight?: number | null): AsyncGenerator<Change, void> {
+    do {
+      const page = await this.#call<{ changes: Change[]; nextAfter: number | null }>(
+        "read_history",
+        { key, afterHeight },
+      );
+      yield* page.changes;
+      afterHeight = page.nextAfter;
+    } while (afterHeight !== null);
   }
 
   /** Locks the keys and opens a handle. It is idempotent on `name`, so a retry charges no fee. */

@@ -42,16 +42,16 @@ function isTextList(value: unknown): value is string[] {
 interface Profile {
   chainId: string;
   http: string[];
+  /** Their URLs are the last of `http`. */
+  archiveCount: number;
   key?: string;
   ca?: string;
 }
 
 function parseProfile(text: string): Profile {
-  const { version, chain_id: chainId, http, key, ca, ...others } = parse(text);
+  const { version, chain_id: chainId, http, archives = [], key, ca, ...others } = parse(text);
   if (version !== PROFILE_VERSION) throw new Error(`expected version = ${String(PROFILE_VERSION)}`);
-  const unknownKey = Object.keys(others).find(
-    (name) => !["voters", "replicas", "archives"].includes(name),
-  );
+  const unknownKey = Object.keys(others).find((name) => !["voters", "replicas"].includes(name));
   if (unknownKey !== undefined) throw new Error(`the key "${unknownKey}" is unknown`);
   if (!isText(chainId)) throw new Error("expected chain_id, as text");
   if (!isTextList(http) || http.length === 0)
@@ -60,7 +60,9 @@ function parseProfile(text: string): Profile {
     );
   if ((key !== undefined && !isText(key)) || (ca !== undefined && !isText(ca)))
     throw new Error("key and ca must be paths, or absent");
-  return { chainId, http, key, ca };
+  if (!isTextList(archives) || archives.length >= http.length)
+    throw new Error("expected archives, a list of addresses whose base URLs are the last of http");
+  return { chainId, http, archiveCount: archives.length, key, ca };
 }
 
 async function readProfile(path: string): Promise<Profile> {
@@ -74,13 +76,14 @@ async function readProfile(path: string): Promise<Profile> {
 
 /** Reads a profile with its key and certificate authority. */
 export async function loadProfile(path: string): Promise<ClientOptions> {
-  const { chainId, http, key, ca } = await readProfile(path);
+  const { chainId, http, archiveCount, key, ca } = await readProfile(path);
   const readSibling = async (file?: string, read = readText): Promise<string | undefined> =>
     file && read(resolve(dirname(path), file));
   const authority = await readSibling(ca);
   return {
     chainId,
-    ledgerUrls: http,
+    ledgerUrls: http.slice(0, http.length - archiveCount),
+    archiveUrls: http.slice(http.length - archiveCount),
     key: await readSibling(key, readPrivateText),
     createSocket: (url) => createNodeSocket(url, authority),
   };

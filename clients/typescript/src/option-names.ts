@@ -16,6 +16,7 @@ import type {
 export type OptionNames<T> = Record<keyof T, 0>;
 
 export const CLIENT_OPTIONS: OptionNames<ClientOptions> = {
+  archiveUrls: 0,
   chainId: 0,
   createSocket: 0,
   key: 0,

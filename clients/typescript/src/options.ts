@@ -6,6 +6,8 @@ export interface ClientOptions {
   chainId: string;
   /** The base URL of each ledger node's HTTP API: the voters by index, then the replicas. */
   ledgerUrls: readonly string[];
+  /** The same for the archives, which `followChanges` and `readHistory` need. */
+  archiveUrls?: readonly string[];
   /** The contents of a `.key` file. Without it the client can read, and join with a token. */
   key?: string;
   /** A token that reads and watches present instead of `key`, to see its private records. */

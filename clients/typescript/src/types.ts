@@ -161,6 +161,40 @@ export interface OutcomeEntry {
   outcome: Outcome;
 }
 
+/** One record of the settled view after a block. Without a value and a held credit, it has left the view. */
+export interface Change {
+  height: number;
+  /** The leader's wall clock. Null with the cause `existing`. */
+  sealedUnixMs: number | null;
+  key: string;
+  value: Uint8Array | null;
+  version: string | null;
+  /** The first delegation of the lineage that locks the record. */
+  delegation: number | null;
+  heldCredit: bigint;
+  cause:
+    | "existing"
+    | "write"
+    | "lock"
+    | "return"
+    | "revert"
+    | "release"
+    | "checkpoint"
+    | "payment"
+    | "cleanup"
+    | "private"
+    | "public";
+  /** The ID of a write's signer, or of the owner of the delegation that caused the change. */
+  principal: number | null;
+}
+
+/** All changes of one block under a prefix, or a part of the records with which a feed begins. */
+export interface ChangeBatch {
+  /** The `afterHeight` with which a new feed continues. Null while more existing records follow. */
+  height: number | null;
+  changes: readonly Change[];
+}
+
 export interface LeaseInfo {
   id: number;
   executor: string;

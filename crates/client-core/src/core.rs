@@ -15,7 +15,7 @@ use crate::batches::{Batches, Purpose};
 use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::handle::Handle;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Pool};
 use crate::orphans::Orphans;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
@@ -53,6 +53,8 @@ pub struct CoreConfig {
     pub chain_id: ChainId,
     /// The voters and read replicas. It must not be 0.
     pub node_count: usize,
+    /// The archives have the node indexes from `node_count` on, and get only queries for history.
+    pub archive_count: usize,
     pub connections_per_executor: usize,
     /// Must differ between clients, because transaction nonces and holder IDs derive from it.
     pub seed: [u8; 32],
@@ -89,7 +91,7 @@ impl Core {
     pub fn new(config: CoreConfig, now: Time) -> Self {
         let mut environment = Environment::new(config.chain_id, config.seed, now);
         let context = Context {
-            ledger: Ledger::new(&mut environment, config.node_count),
+            ledger: Ledger::new(&mut environment, config.node_count, config.archive_count),
             environment,
             executors: Executors::new(config.connections_per_executor),
             batches: Batches::new(),
@@ -194,7 +196,7 @@ impl Core {
         read: ReadOptions,
         options: RequestOptions,
     ) -> RequestId {
-        self.context.ledger.observe_application_read(now);
+        self.context.ledger.observe_application_read(now, Pool::for_query(&query));
         self.use_ledger(now, |ledger, environment| {
             ledger.start_query(environment, query, credential, read, options)
         })
@@ -206,7 +208,7 @@ impl Core {
         node: NodeIndex,
         options: RequestOptions,
     ) -> RequestId {
-        self.context.ledger.observe_application_read(now);
+        self.context.ledger.observe_application_read(now, Pool::Ledger);
         self.use_ledger(now, |ledger, environment| ledger.start_status(environment, node, options))
     }
 

@@ -6,6 +6,7 @@
 
 mod backoff;
 mod batches;
+mod changes;
 mod core;
 mod delegate_queue;
 mod environment;
@@ -23,6 +24,7 @@ mod sorted_map;
 mod state;
 mod transaction;
 
+pub use changes::{ChangeBatch, ChangeCursor};
 pub use error::*;
 pub use event::*;
 pub use handle::{CallKind, Credential, Target};

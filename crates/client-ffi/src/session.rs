@@ -346,7 +346,13 @@ mod tests {
 
     fn create_session() -> Session {
         let (chain_id, seed) = (ChainId([1; 8]), [0; 32]);
-        let config = CoreConfig { chain_id, node_count: 1, connections_per_executor: 1, seed };
+        let config = CoreConfig {
+            chain_id,
+            node_count: 1,
+            archive_count: 0,
+            connections_per_executor: 1,
+            seed,
+        };
         let client = Host::new(config, Time::ZERO).unwrap().create_client();
         Session::new(client, Waker::noop().clone())
     }

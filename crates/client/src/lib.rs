@@ -9,9 +9,9 @@ mod driver;
 pub use api::*;
 pub use driver::Host;
 pub use leasehold_client_core::{
-    ClientOptions, Committed, Conflict, ConnectionState, Error, Event, HandleOptions, NodeChoice,
-    ReadOptions, Record, Records, RequestOptions, Result, Rollback, Started, State, Submitted,
-    Transaction, TransactionBuffer, TransactionNumber, Update,
+    ChangeBatch, ClientOptions, Committed, Conflict, ConnectionState, Error, Event, HandleOptions,
+    NodeChoice, ReadOptions, Record, Records, RequestOptions, Result, Rollback, Started, State,
+    Submitted, Transaction, TransactionBuffer, TransactionNumber, Update,
 };
 #[cfg(feature = "native")]
 pub use leasehold_config::Profile;

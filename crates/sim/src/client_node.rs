@@ -35,6 +35,7 @@ impl ClientNode {
         let config = CoreConfig {
             chain_id: CHAIN_ID,
             node_count: context.cluster.ledger_nodes.len(),
+            archive_count: 0,
             connections_per_executor: context.rng.random_range(1..=2),
             seed: context.rng.random(),
         };

@@ -64,6 +64,7 @@ export interface HandleListener {
 
 export interface DriverOptions {
   ledgerUrls: readonly string[];
+  archiveUrls: readonly string[];
   createSocket?: SocketFactory;
 }
 
@@ -90,10 +91,11 @@ export class Driver {
 
   constructor(options: DriverOptions, coreOptions: object) {
     this.#options = options;
-    this.#socketUrls = new SocketUrls(options.ledgerUrls);
+    this.#socketUrls = new SocketUrls(options.ledgerUrls, options.archiveUrls);
     const input = createValue({
       ...coreOptions,
       nodeCount: options.ledgerUrls.length,
+      archiveCount: options.archiveUrls.length,
       seed: crypto.getRandomValues(new Uint8Array(32)),
     });
     this.#client = this.#core.leasehold_create_hosted_client(input, performance.now());

@@ -1,4 +1,4 @@
-/** Derives the URLs of the WebSockets from a client's `ledgerUrls`. */
+/** Derives the URLs of the WebSockets from a client's `ledgerUrls` and `archiveUrls`. */
 
 import { createInvalidError } from "../errors.js";
 
@@ -14,13 +14,13 @@ export class SocketUrls {
   /** Executors use TLS if the ledger nodes do. */
   readonly #protocol: string;
 
-  constructor(ledgerUrls: readonly string[]) {
-    if (!Array.isArray(ledgerUrls)) throw createInvalidError("ledgerUrls must be an array");
-    const urls = ledgerUrls.map(toSocketUrl);
+  constructor(ledgerUrls: readonly string[], archiveUrls: readonly string[] = []) {
+    const urls = toSocketUrls(ledgerUrls, "ledgerUrls");
     if (!urls[0]) throw createInvalidError("ledgerUrls is empty");
+    urls.push(...toSocketUrls(archiveUrls, "archiveUrls"));
     this.#protocol = urls[0].protocol;
     if (urls.some(({ protocol }) => protocol !== this.#protocol))
-      throw createInvalidError("either all of ledgerUrls must use TLS, or none");
+      throw createInvalidError("either all of ledgerUrls and archiveUrls must use TLS, or none");
     this.#ledgerUrls = urls.map(String);
   }
 
@@ -32,10 +32,15 @@ export class SocketUrls {
   }
 }
 
-function toSocketUrl(text: string): URL {
+function toSocketUrls(texts: readonly string[], option: string): URL[] {
+  if (!Array.isArray(texts)) throw createInvalidError(`${option} must be an array`);
+  return texts.map((text: string) => toSocketUrl(text, option));
+}
+
+function toSocketUrl(text: string, option: string): URL {
   const url = parseUrl(text);
   const protocol = url && SOCKET_PROTOCOLS.get(url.protocol);
-  if (!protocol) throw createInvalidError(`"${text}" in ledgerUrls is not an http or https URL`);
+  if (!protocol) throw createInvalidError(`"${text}" in ${option} is not an http or https URL`);
   url.protocol = protocol;
   url.pathname = url.pathname.replace(/\/*$/, "/v1/socket");
   return url;

@@ -1,5 +1,6 @@
 //! The commands that act as a client of a running cluster.
 
+mod changes;
 mod delegations;
 mod feeds;
 mod keys;
@@ -76,6 +77,10 @@ pub enum ClientCommand {
     Outcomes(Invocation<feeds::OutcomesArguments>),
     /// Print the changes to a key prefix or a delegation, until interrupted.
     Watch(Invocation<feeds::WatchArguments>),
+    /// Show the settled changes under a key prefix, from an archive.
+    Changes(Invocation<changes::ChangesArguments>),
+    /// Show the settled changes of one key, from an archive.
+    History(Invocation<changes::HistoryArguments>),
     /// Show the ledger nodes and the executors, and which are safe to restart.
     Status(Invocation<status::StatusArguments>),
     /// Show the size of the state and its limits. An administrator can change a limit.
@@ -146,6 +151,8 @@ impl ClientCommand {
             Self::RetireNames(invocation) => invocation.run(delegations::retire_names),
             Self::Outcomes(invocation) => invocation.run(feeds::show_outcomes),
             Self::Watch(invocation) => invocation.run(feeds::watch_changes),
+            Self::Changes(invocation) => invocation.run(changes::show_changes),
+            Self::History(invocation) => invocation.run(changes::show_history),
             Self::Status(invocation) => invocation.run(status::show_status),
             Self::Quota(invocation) => invocation.run(quotas::manage_quotas),
         }

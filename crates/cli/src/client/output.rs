@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Args;
-use leasehold_api::{ErrorDetail, ErrorResponse, Outcome, Record};
+use leasehold_api::{Base64, ErrorDetail, ErrorResponse, Outcome, Record};
 use leasehold_protocol::DelegationNumber;
 use serde::Serialize;
 
@@ -205,29 +205,41 @@ pub struct RecordFormat {
 }
 
 impl RecordFormat {
-    /// An integer is a string, because many JSON parsers round numbers above 2^53.
     pub fn to_json(self, record: &Record) -> impl Serialize {
+        self.add_integer(record, &record.value)
+    }
+
+    /// An integer is a string, because many JSON parsers round numbers above 2^53.
+    pub fn add_integer<T: Serialize>(
+        self,
+        item: T,
+        value: &Option<Base64>,
+    ) -> impl Serialize + use<T> {
         #[derive(Serialize)]
-        struct Fields<'a> {
+        struct Fields<T> {
             #[serde(flatten)]
-            record: &'a Record,
+            item: T,
             #[serde(skip_serializing_if = "Option::is_none")]
             integer: Option<Option<String>>,
         }
-        let get_integer = || Some(decode_integer(&record.value.as_ref()?.0)?.to_string());
-        Fields { record, integer: self.is_integer.then(get_integer) }
+        let get_integer = || Some(decode_integer(&value.as_ref()?.0)?.to_string());
+        Fields { item, integer: self.is_integer.then(get_integer) }
     }
 
-    pub fn to_row(self, record: &Record) -> [String; 5] {
-        let value = match &record.value {
-            None if record.private => "(private)".to_owned(),
+    pub fn describe_value(self, value: &Option<Base64>, is_private: bool) -> String {
+        match value {
+            None if is_private => "(private)".to_owned(),
             None => "(absent)".to_owned(),
             Some(value) if !self.is_integer => format_value(&value.0),
             Some(value) => match decode_integer(&value.0) {
                 Some(integer) => integer.to_string(),
                 None => format!("{} (not an 8-byte integer)", format_value(&value.0)),
             },
-        };
+        }
+    }
+
+    pub fn to_row(self, record: &Record) -> [String; 5] {
+        let value = self.describe_value(&record.value, record.private);
         let value = match &record.held_credit {
             Some(amount) => {
                 format!("{value} (and a held credit of {amount}: {})", describe_hold(record))

@@ -101,7 +101,9 @@ pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -
 
 async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let client = context.client.with_timeout(NODE_TIMEOUT.min(context.timeout));
-    let addresses = context.profile.list_ledger_addresses();
+    let addresses =
+        [context.profile.list_ledger_addresses(), context.profile.archives.clone()].concat();
+    let first_archive = client.get_node_count();
     let results =
         join_all((0..addresses.len() as NodeIndex).map(|node| client.get_status(node))).await;
     if let (true, Err(error)) = (results.iter().all(|result| result.is_err()), &results[0]) {
@@ -149,10 +151,13 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
         address,
         reachable: statuses[index].is_some(),
-        safe_to_restart: index >= VOTER_COUNT
-            || active_leader.is_some_and(|leader| {
+        safe_to_restart: match index.checked_sub(first_archive) {
+            Some(index) => can_stop_archive(index, &statuses[first_archive..]),
+            None if index >= VOTER_COUNT => true,
+            None => active_leader.is_some_and(|leader| {
                 are_other_voters_current(index, &statuses, leader, &lagging_voters)
             }),
+        },
         status: statuses[index].clone(),
     });
     let count_members = |is_counted: &dyn Fn(&&Group) -> bool| {
@@ -195,6 +200,16 @@ fn are_other_voters_current(
             && status.height + MAX_LAG_BLOCKS >= leader.height
     };
     (0..VOTER_COUNT).all(|other| other == index || statuses[other].as_ref().is_some_and(is_current))
+}
+
+/// Whether its consumers can continue on another archive. A single archive has no safer time.
+fn can_stop_archive(index: usize, archives: &[Option<Status>]) -> bool {
+    let get_served_height = |index: usize| {
+        archives[index].as_ref()?.archive.filter(|archive| archive.is_serving)?.height
+    };
+    let Some(height) = get_served_height(index).filter(|_| archives.len() > 1) else { return true };
+    let others = (0..archives.len()).filter(|&other| other != index);
+    others.filter_map(get_served_height).any(|other| other + MAX_LAG_BLOCKS >= height)
 }
 
 /// Whether the other executors have capacity for the delegations of those that stop.
@@ -267,6 +282,26 @@ fn format_disagreements(cluster: &ClusterStatus) -> String {
     cluster.nodes.iter().filter_map(|node| node.status.as_ref()).map(format_line).collect()
 }
 
+/// Returns nothing if no archive answers.
+fn format_archives(cluster: &ClusterStatus) -> String {
+    let rows = Vec::from_iter(cluster.nodes.iter().filter_map(|node| {
+        let Status { name, archive, .. } = node.status.as_ref()?;
+        let archive = archive.as_ref()?;
+        let state = match (archive.is_serving, archive.has_gap) {
+            (false, _) => "loading",
+            (true, true) => "serving, with a gap",
+            (true, false) => "serving",
+        };
+        let [oldest, last, oldest_backup] =
+            [archive.oldest_height, archive.height, archive.oldest_backup_height]
+                .map(format_optional);
+        let size = ByteSize(archive.history_bytes).to_string();
+        Some([name.clone(), state.to_owned(), oldest, last, size, oldest_backup])
+    }));
+    let headings = ["ARCHIVE", "STATE", "CHANGES AFTER", "UP TO", "SIZE", "BACKUPS FROM"];
+    if rows.is_empty() { String::new() } else { format_table(headings, rows) + "\n\n" }
+}
+
 fn format_status(cluster: &ClusterStatus) -> String {
     let format_safety = |is_safe| if is_safe { "yes" } else { "no" }.to_owned();
     let nodes = cluster.nodes.iter().map(|node| {
@@ -317,13 +352,14 @@ fn format_status(cluster: &ClusterStatus) -> String {
         "SAFE TO RESTART",
     ];
     format!(
-        "chain {} at height {}, led by {}\n{}{}\n\n{}\n\n{}",
+        "chain {} at height {}, led by {}\n{}{}\n\n{}\n\n{}{}",
         cluster.chain_id,
         cluster.height,
         cluster.leader.as_deref().unwrap_or("no node"),
         format_disagreements(cluster),
         cluster.quotas.as_ref().map(summarize_quotas).unwrap_or_default(),
         format_table(["LEDGER NODE", "ADDRESS", "ROLE", "HEIGHT", "SAFE TO RESTART"], nodes),
+        format_archives(cluster),
         format_table(executor_headings, executors),
     )
 }
@@ -332,9 +368,8 @@ fn format_status(cluster: &ClusterStatus) -> String {
 mod tests {
     use super::*;
 
-    #[test]
-    fn counts_no_lagging_voter_as_current_although_it_has_the_leaders_height() {
-        let create_status = |index| Status {
+    fn create_status(index: NodeIndex) -> Status {
+        Status {
             name: format!("ledger-{index}"),
             index,
             role: if index == 0 { NodeRole::Leader } else { NodeRole::Follower },
@@ -346,7 +381,30 @@ mod tests {
             divergence_count: 0,
             zone: None,
             archive: None,
+        }
+    }
+
+    #[test]
+    fn stops_an_archive_only_while_another_is_current() {
+        let create_archive = |is_serving, height| {
+            let archive = leasehold_protocol::ArchiveStatus {
+                is_serving,
+                height: Some(Height(height)),
+                ..Default::default()
+            };
+            Some(Status { archive: Some(archive.into()), ..create_status(0) })
         };
+        let can_stop_beside = |other| can_stop_archive(0, &[create_archive(true, 10), other]);
+        assert!(can_stop_beside(create_archive(true, 10 - MAX_LAG_BLOCKS)));
+        assert!(!can_stop_beside(create_archive(true, 9 - MAX_LAG_BLOCKS)));
+        assert!(!can_stop_beside(create_archive(false, 10)));
+        assert!(!can_stop_beside(None));
+        assert!(can_stop_archive(0, &[create_archive(false, 10), None]));
+        assert!(can_stop_archive(0, &[create_archive(true, 10)]));
+    }
+
+    #[test]
+    fn counts_no_lagging_voter_as_current_although_it_has_the_leaders_height() {
         let statuses = [0, 1, 2, 3, 4].map(|index| Some(create_status(index)));
         let list_safety = |lagging_voters: &[NodeIndex]| {
             [0, 1, 2, 3, 4].map(|index| {

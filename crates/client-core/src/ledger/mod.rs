@@ -17,8 +17,8 @@ use leasehold_protocol::{
     Answer, Body, Effect, Error, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
     WatchBlock, WatchFilter,
 };
-pub(crate) use nodes::describe_cause;
 use nodes::{Nodes, PROBE_INTERVAL};
+pub(crate) use nodes::{Pool, describe_cause};
 use queries::Queries;
 use route::Route;
 use submissions::Submissions;
@@ -79,10 +79,10 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(environment: &mut Environment, node_count: usize) -> Self {
+    pub fn new(environment: &mut Environment, node_count: usize, archive_count: usize) -> Self {
         Self {
-            nodes: Nodes::new(environment, node_count),
-            watch_nodes: Nodes::new(environment, node_count),
+            nodes: Nodes::new(environment, node_count, archive_count),
+            watch_nodes: Nodes::new(environment, node_count, archive_count),
             queries: Queries::default(),
             submissions: Submissions::default(),
             watches: Watches::default(),
@@ -93,8 +93,10 @@ impl Ledger {
     }
 
     /// Marks the next query as the application's, of which more are likely to follow.
-    pub fn observe_application_read(&mut self, now: Time) {
-        self.application_read_time = Some(now);
+    pub fn observe_application_read(&mut self, now: Time, pool: Pool) {
+        if pool == Pool::Ledger {
+            self.application_read_time = Some(now);
+        }
         self.close_at = now + APPLICATION_IDLE_TIMEOUT;
     }
 
@@ -230,8 +232,11 @@ impl Ledger {
         let nodes = self.get_nodes(source);
         nodes.observe_hello(environment.now, source.node, false);
         let is_fatal = nodes.is_majority_incompatible();
-        self.queries.fail_queries(environment, error, |choice| {
-            is_fatal || choice == NodeChoice::Only(source.node)
+        let lacks_archive = nodes.are_archives_incompatible();
+        self.queries.fail_queries(environment, error, |pool, choice| {
+            is_fatal
+                || choice == NodeChoice::Only(source.node)
+                || pool == Pool::Archives && lacks_archive
         });
         if is_fatal {
             self.submissions.fail_submissions(environment, error);

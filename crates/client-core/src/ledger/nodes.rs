@@ -1,5 +1,6 @@
 //! The ledger nodes as one client sees them: connections, health, the leader and the height.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
@@ -25,6 +26,20 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// An older height would shorten a transaction's validity too much.
 const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
 
+/// The nodes that can answer a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pool {
+    /// The voters and the read replicas.
+    Ledger,
+    Archives,
+}
+
+impl Pool {
+    pub fn for_query(query: &Query) -> Self {
+        if matches!(query, Query::History(_)) { Self::Archives } else { Self::Ledger }
+    }
+}
+
 #[derive(Default)]
 struct Node {
     connection: Option<ConnectionId>,
@@ -47,7 +62,9 @@ struct Node {
 
 pub(crate) struct Nodes {
     nodes: Vec<Node>,
-    next_node: usize,
+    first_archive: usize,
+    /// For each pool, the offset at which its rotation continues.
+    next_offsets: [usize; 2],
     /// An assumption, which refusals and statuses correct.
     leader: NodeIndex,
     term: u64,
@@ -69,10 +86,11 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
-    pub fn new(environment: &mut Environment, node_count: usize) -> Self {
+    pub fn new(environment: &mut Environment, node_count: usize, archive_count: usize) -> Self {
         Self {
-            nodes: (0..node_count).map(|_| Node::default()).collect(),
-            next_node: environment.random.random_range(0..node_count),
+            nodes: (0..node_count + archive_count).map(|_| Node::default()).collect(),
+            first_archive: node_count,
+            next_offsets: [environment.random.random_range(0..node_count); 2],
             leader: 0,
             term: 0,
             relay: None,
@@ -88,6 +106,13 @@ impl Nodes {
 
     pub fn get_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    pub(super) fn get_indexes(&self, pool: Pool) -> Range<usize> {
+        match pool {
+            Pool::Ledger => 0..self.first_archive,
+            Pool::Archives => self.first_archive..self.nodes.len(),
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -152,9 +177,10 @@ impl Nodes {
                 })
         };
         // Clients start at different voters, which spreads their load.
-        let first = (self.relay).map_or(self.next_node as NodeIndex, |relay| {
-            relay + NodeIndex::from(self.has_relay_failed)
-        });
+        let first = (self.relay)
+            .map_or(self.next_offsets[Pool::Ledger as usize] as NodeIndex, |relay| {
+                relay + NodeIndex::from(self.has_relay_failed)
+            });
         let voter_count = self.get_voter_count();
         let relay = (0..voter_count).map(|offset| (first + offset) % voter_count).find(can_relay);
         self.has_relay_failed = false;
@@ -218,15 +244,18 @@ impl Nodes {
     }
 
     /// Returns the next healthy node in rotation, or else the next that may be connected to. The
-    /// leader comes last: it sends every block to every node, so its link saturates first.
-    pub(super) fn choose_node(&mut self, now: Time) -> Option<NodeIndex> {
-        let node_count = self.nodes.len();
+    /// leader comes last: it sends every block to every node, so its link saturates first. A healthy
+    /// archive keeps its turn, so that one which lags delays a feed only once.
+    pub(super) fn choose_node(&mut self, now: Time, pool: Pool) -> Option<NodeIndex> {
+        let (indexes, first) = (self.get_indexes(pool), self.next_offsets[pool as usize]);
+        let (start, node_count) = (indexes.start, indexes.len());
         let leader = self.is_leader_known.then_some(usize::from(self.leader));
-        let mut rotation = (0..node_count).map(|offset| (self.next_node + offset) % node_count);
+        let mut rotation = (0..node_count).map(|offset| start + (first + offset) % node_count);
         let healthy = rotation.clone().filter(|&index| !self.nodes[index].is_suspect);
         let index = (healthy.min_by_key(|&index| Some(index) == leader))
             .or_else(|| rotation.find(|&index| self.nodes[index].reconnect.is_due(now)))?;
-        self.next_node = index + 1;
+        let keeps_turn = pool == Pool::Archives && !self.nodes[index].is_suspect;
+        self.next_offsets[pool as usize] = index - start + usize::from(!keeps_turn);
         Some(index as NodeIndex)
     }
 
@@ -287,8 +316,8 @@ impl Nodes {
             || connection.is_some_and(|id| environment.network.count_input_bytes(id) > 0)
     }
 
-    pub(super) fn has_healthy_node(&self) -> bool {
-        self.nodes.iter().any(|node| !node.is_suspect)
+    pub(super) fn has_healthy_node(&self, pool: Pool) -> bool {
+        self.nodes[self.get_indexes(pool)].iter().any(|node| !node.is_suspect)
     }
 
     pub(super) fn is_suspect(&self, index: NodeIndex) -> bool {
@@ -347,6 +376,10 @@ impl Nodes {
     pub(super) fn is_majority_incompatible(&self) -> bool {
         let voters = &self.nodes[..usize::from(self.get_voter_count())];
         voters.iter().filter(|node| node.is_incompatible).count() > voters.len() / 2
+    }
+
+    pub(super) fn are_archives_incompatible(&self) -> bool {
+        self.nodes[self.first_archive..].iter().all(|node| node.is_incompatible)
     }
 
     pub(super) fn probe_if_suspect(&mut self, environment: &mut Environment, index: NodeIndex) {
@@ -413,7 +446,7 @@ impl Nodes {
     }
 
     fn get_voter_count(&self) -> NodeIndex {
-        self.nodes.len().min(VOTER_COUNT) as NodeIndex
+        self.first_archive.min(VOTER_COUNT) as NodeIndex
     }
 
     fn is_voter(&self, node: NodeIndex) -> bool {

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId, encode_value};
-use leasehold_protocol::{Consistency, Error, NodeIndex, Time, check_limit};
+use leasehold_protocol::{
+    Consistency, Error, NodeIndex, Time, check_limit, create_no_archive_error,
+};
 
-use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Pool, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
 use crate::{ConnectionId, Credential, NodeChoice, RequestOptions, Result, SortedMap};
@@ -24,7 +26,8 @@ struct PendingQuery {
     credential: Option<Credential>,
     /// The node answers from its own state, and may wait for a block.
     is_local: bool,
-    /// The nodes still to ask for the state of a listing, which few of them keep.
+    pool: Pool,
+    /// The nodes still to ask for history, or for the state of a listing, which few of them keep.
     gap_retry_count: usize,
     choice: NodeChoice,
     options: RequestOptions,
@@ -71,19 +74,23 @@ impl Queries {
         if let Err(error) = check_limit(subject, encoding.len(), MAX_REQUEST_FRAME_BYTES) {
             return environment.fail_request(id, error);
         }
-        let consistency = match *request {
-            LedgerRequest::Query { consistency, .. } => consistency,
-            _ => Consistency::Linearizable,
+        let (consistency, pool) = match request {
+            LedgerRequest::Query { consistency, query, .. } => {
+                (*consistency, Pool::for_query(query))
+            }
+            _ => (Consistency::Linearizable, Pool::Ledger),
         };
+        let (pool_size, is_history) = (nodes.get_indexes(pool).len(), pool == Pool::Archives);
+        if pool_size == 0 {
+            return environment.fail_request(id, create_no_archive_error(&[]));
+        }
+        let may_lack_height = is_history || matches!(consistency, Consistency::AtHeight(_));
         let query = PendingQuery {
             encoding,
             credential,
-            is_local: consistency != Consistency::Linearizable,
-            gap_retry_count: if let Consistency::AtHeight(_) = consistency {
-                node_count
-            } else {
-                0
-            },
+            is_local: is_history || consistency != Consistency::Linearizable,
+            pool,
+            gap_retry_count: if may_lack_height { pool_size } else { 0 },
             choice,
             options,
             deadline: Deadline::new(environment.now + options.timeout),
@@ -126,9 +133,9 @@ impl Queries {
         &mut self,
         environment: &mut Environment,
         error: &Error,
-        filter: impl Fn(NodeChoice) -> bool,
+        filter: impl Fn(Pool, NodeChoice) -> bool,
     ) {
-        for id in collect_ids(&self.pending, |query| filter(query.choice)) {
+        for id in collect_ids(&self.pending, |query| filter(query.pool, query.choice)) {
             self.complete_query(environment, id, Err(error.clone().into()));
         }
     }
@@ -154,13 +161,14 @@ impl Queries {
             Error::Unavailable(_) | Error::NotLeader { .. } => {
                 nodes.set_suspect(node, true);
                 query.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
-                nodes.has_healthy_node() && !matches!(query.choice, NodeChoice::Only(_))
+                nodes.has_healthy_node(query.pool) && !matches!(query.choice, NodeChoice::Only(_))
             }
             Error::Gap { .. }
                 if query.gap_retry_count > 0 && !matches!(query.choice, NodeChoice::Only(_)) =>
             {
                 query.gap_retry_count -= 1;
-                query.choice = NodeChoice::Preferred(query.gap_retry_count as NodeIndex);
+                let index = nodes.get_indexes(query.pool).start + query.gap_retry_count;
+                query.choice = NodeChoice::Preferred(index as NodeIndex);
                 true
             }
             // The token was signed at an outdated height.
@@ -240,7 +248,7 @@ impl PendingQuery {
         let node = match self.choice {
             NodeChoice::Only(node) => Some(node),
             NodeChoice::Preferred(node) if !nodes.is_suspect(node) => Some(node),
-            _ => nodes.choose_node(environment.now),
+            _ => nodes.choose_node(environment.now, self.pool),
         };
         (self.node, self.retry_at) = (None, environment.now);
         if let Some(index) = node
@@ -253,7 +261,7 @@ impl PendingQuery {
                 environment.network.send_encoded(connection, &self.encoding);
             }
             self.copies.extend((!has_copy).then_some(connection));
-            let has_short_timeout = nodes.has_healthy_node()
+            let has_short_timeout = nodes.has_healthy_node(self.pool)
                 && !matches!(self.choice, NodeChoice::Only(_))
                 && !self.is_local;
             (self.node, self.send_time) = (node, environment.now);

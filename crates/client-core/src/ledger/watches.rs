@@ -6,7 +6,7 @@ use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchBlock, WatchFilter, check_limit};
 
-use super::{Nodes, OVERLOAD_SCHEDULE, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use super::{Nodes, OVERLOAD_SCHEDULE, Pool, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
 use crate::{Credential, SortedMap};
@@ -121,7 +121,7 @@ impl Watches {
         watch.refusal_count += 1;
         match error {
             // A node that has just restarted retains fewer blocks than the others.
-            Error::Gap { .. } if watch.refusal_count < nodes.get_count() => {}
+            Error::Gap { .. } if watch.refusal_count < nodes.get_indexes(Pool::Ledger).len() => {}
             Error::Overloaded { retry_after_ms, .. }
                 if now - *watch.overload_time.get_or_insert(now) < OVERLOAD_TIMEOUT =>
             {
@@ -171,7 +171,7 @@ impl Watches {
         // Trying one node per timeout could outlast the retained blocks. Suspect nodes are probed
         // in parallel, so the next timeout moves the watch to one that has answered.
         if has_repeated_timeout {
-            for node in 0..nodes.get_count() as NodeIndex {
+            for node in 0..nodes.get_indexes(Pool::Ledger).end as NodeIndex {
                 if !self.active.values().any(|watch| watch.node == Some(node)) {
                     nodes.set_suspect(node, true);
                 }
@@ -185,7 +185,8 @@ impl Watches {
         nodes: &mut Nodes,
         mut watch: Box<Watch>,
     ) {
-        let (id, node) = (environment.allocate_request_id(), nodes.choose_node(environment.now));
+        let (id, node) =
+            (environment.allocate_request_id(), nodes.choose_node(environment.now, Pool::Ledger));
         (watch.node, watch.retry_at) = (None, environment.now);
         if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
             nodes.authenticate_request(environment, connection, watch.credential.as_ref());

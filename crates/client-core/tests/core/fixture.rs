@@ -83,9 +83,14 @@ impl Fixture {
     }
 
     pub fn with_node_count(node_count: usize) -> Self {
+        Self::with_archives(node_count, 0)
+    }
+
+    pub fn with_archives(node_count: usize, archive_count: usize) -> Self {
         let config = CoreConfig {
             chain_id: CHAIN_ID,
             node_count,
+            archive_count,
             connections_per_executor: 1,
             seed: [0; 32],
         };

@@ -1,6 +1,7 @@
 //! Message orders that real processes rarely produce, scripted against the core.
 
 mod calls;
+mod changes;
 mod delegate_batches;
 mod failover;
 mod fixture;

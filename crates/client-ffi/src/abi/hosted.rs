@@ -81,7 +81,7 @@ fn to_time(now_ms: f64) -> Time {
 
 /// Creates a client that does no I/O. `now_ms` is a reading of a monotonic clock. It takes ownership
 /// of `options`, a map with `chain_id`, `node_count`, a `seed` of 32 random bytes, and optionally
-/// `key`, `token` and `timeout_ms`. Returns null after an error.
+/// `key`, `token`, `timeout_ms` and the `archive_count` of further nodes. Returns null after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_hosted_client(
     options: Option<Box<Value>>,
@@ -93,6 +93,7 @@ pub extern "C" fn leasehold_create_hosted_client(
         let config = CoreConfig {
             chain_id: options.take("chain_id")?,
             node_count: options.take("node_count")?,
+            archive_count: options.take_or("archive_count", 0)?,
             connections_per_executor: 1,
             seed: options.take("seed")?,
         };

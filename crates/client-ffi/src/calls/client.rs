@@ -91,6 +91,19 @@ pub fn create_client_call(
             });
             Box::pin(async { Ok(stream) })
         }
+        "follow_changes" => {
+            let prefix: String = arguments.take("prefix")?;
+            let feed = client.follow_changes(&prefix, arguments.take("after_height")?);
+            let stream = to_stream(feed, |feed| {
+                Box::pin(async { Ok(Some(feed.next_batch().await?.to_value())) })
+            });
+            Box::pin(async { Ok(stream) })
+        }
+        "read_history" => {
+            let (key, after_height): (String, _) =
+                (arguments.take("key")?, arguments.take("after_height")?);
+            to_call(async move { client.read_history(&key, after_height).await })
+        }
         _ => return Ok(None),
     }))
 }

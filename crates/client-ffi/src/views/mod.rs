@@ -11,6 +11,7 @@ macro_rules! convert_structs {
     )*};
 }
 
+mod changes;
 mod errors;
 mod ledger;
 mod records;

@@ -1,6 +1,7 @@
 //! The async API, on top of the driver.
 
 mod builder;
+mod changes;
 mod client;
 mod delegation;
 mod feed;
@@ -13,6 +14,7 @@ mod stream;
 mod unopened;
 
 pub use builder::*;
+pub use changes::*;
 pub use client::*;
 pub use delegation::*;
 pub use feed::*;

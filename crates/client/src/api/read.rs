@@ -182,7 +182,7 @@ impl Client {
         self.driver.get_node_count()
     }
 
-    /// Asks one node, which answers also without a quorum.
+    /// Asks one node, which answers also without a quorum. The archives follow the other nodes.
     pub async fn get_status(&self, node: NodeIndex) -> Result<NodeStatus> {
         self.driver.get_status(node, self.request).await
     }

@@ -129,10 +129,24 @@ impl Driver {
         self.update(|shared, now| update(&mut shared.core, now))
     }
 
-    async fn request(&self, start: impl FnOnce(&mut Core, Time) -> RequestId) -> Result<Reply> {
+    fn start_request(&self, start: impl FnOnce(&mut Core, Time) -> RequestId) -> ReplyReceiver {
         let (sender, receiver) = oneshot::channel();
         self.update(|shared, now| shared.requests.insert(start(&mut shared.core, now), sender));
-        receive_result(receiver).await
+        receiver
+    }
+
+    async fn request(&self, start: impl FnOnce(&mut Core, Time) -> RequestId) -> Result<Reply> {
+        receive_result(self.start_request(start)).await
+    }
+
+    pub fn start_query(
+        &self,
+        query: Query,
+        credential: Option<Credential>,
+        read: ReadOptions,
+        options: RequestOptions,
+    ) -> ReplyReceiver {
+        self.start_request(|core, now| core.start_query(now, query, credential, read, options))
     }
 
     pub async fn query(
@@ -142,10 +156,7 @@ impl Driver {
         read: ReadOptions,
         options: RequestOptions,
     ) -> Result<(Height, Answer)> {
-        match self
-            .request(|core, now| core.start_query(now, query, credential, read, options))
-            .await?
-        {
+        match receive_result(self.start_query(query, credential, read, options)).await? {
             Reply::Answer(height, answer) => Ok((height, answer)),
             _ => Err(Error::unexpected_response()),
         }
@@ -367,6 +378,8 @@ impl Driver {
         receiver
     }
 }
+
+pub(crate) type ReplyReceiver = oneshot::Receiver<Result<Reply>>;
 
 /// Closes when the driver stops the watch because its queue is full.
 pub(crate) type WatchReceiver = mpsc::Receiver<Result<WatchBlock>>;

@@ -49,7 +49,7 @@ fn to_configuration_error(error: impl std::fmt::Display) -> Error {
 fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>> {
     let runtime = tokio::runtime::Handle::try_current().map_err(to_configuration_error)?;
     let connector = profile.create_connector().map_err(to_configuration_error)?;
-    let ledger_addresses = profile.list_ledger_addresses();
+    let mut ledger_addresses = profile.list_ledger_addresses();
     if ledger_addresses.is_empty() {
         return Err(to_configuration_error("the profile lists no ledger node"));
     }
@@ -59,9 +59,11 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
     let config = CoreConfig {
         chain_id: profile.chain_id,
         node_count: ledger_addresses.len(),
+        archive_count: profile.archives.len(),
         connections_per_executor: options.connections_per_executor,
         seed,
     };
+    ledger_addresses.extend_from_slice(&profile.archives);
     let driver = Arc::new_cyclic(|driver| {
         let (driver, runtime, tasks) = (driver.clone(), runtime.clone(), SecondaryMap::new());
         let sockets = Sockets { driver, runtime, connector, ledger_addresses, tasks };
