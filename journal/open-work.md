@@ -21,26 +21,20 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 ## The record store on disk
 
-[The design](record-store.md#the-design-of-the-rest) is settled, and `crates/store` is tested, but nodes keep all records in memory. The steps, in order, with files relative to `crates/`.
-Steps 1 to 6 must land together, since there is to be one storage path. Commit `5ce7e507`, which the next one undoes, has step 1 without a format pin, the streaming of a snapshot for step 2, and the check of step 8.
+Nodes keep their records in [the store](record-store.md#nodes-on-the-store). These limits remain:
 
-1. **Rows** (`ledger-state/src/snapshot`): write and read a snapshot without the record pages, with their digest and count instead. Version its container, not the state, whose version is hashed.
-2. **Loading into a store** (`snapshot/mod.rs`, `snapshot/migration/mod.rs`, `genesis.rs`): pass record pages to `DiskStore::create` instead of collecting them, and end them with an error if the hash differs.
-   An import need not be sorted, so it needs an external sort, as does `check_import`. `recount_usage` scans all records. A node without a snapshot loads the genesis at every start (`ledger/src/first_state.rs`).
-3. **Restart point** (`ledger-core/src/sequencer.rs`, `ledger/src/{merger,sequencer_thread,node}.rs`, `replication/src/storage`): merge in `advance_restart_point`, and send `SetRestartPoint` only after that.
-   Keep the pending snapshot's `State` for it, and stop merging at each publication. A start must accept two files of rows and choose by the store's height. A store without matching rows, or an `InvalidData` error, goes to the quarantine.
-   `consensus/src/delivery.rs` should count the sets' bytes toward the interval. Delete an earlier release's snapshot only once its store and rows are synced, and not before the upgrade is final, or the old binary cannot return.
-   Give the simulator a durable `RecordStore` with crashes before and after each batch (`sim/src/ledger_node.rs`).
-4. **Transfers** (`replication/src/snapshot_transfer.rs`, `restore_snapshot`): the sender can no longer copy a file, so it streams a pinned state, as for a diverged peer. Page boundaries differ between two streams of one state,
-   so a `Cursor` must become a key. The receiver needs a second store directory and one atomic switch. Every `State` must be dropped before a store is reopened or removed.
-5. **Backups** (`cli/src/operator/{backup,pending_backup}.rs`, `ledger/src/offline.rs`): they load the whole state to verify it. Sum the pages' digests instead. A restore streams through step 2.
-6. **Failed reads** (`expect_read` in `ledger-state/src/store/layered`) panic. A corruption must leave a mark that makes the next start quarantine the store, or the node crashes in a loop. Reads also block the client runtime's threads.
+- A transfer, a backup or a scrub keeps one version of the store, and fjall then keeps every later file too. So the disk grows at the store's write rate for as long as one lasts.
+- An empty voter loads the genesis import before it fetches a state, since the handshake needs its hash.
+- Snapshots and backups of the format versions 1 and 2 are migrated in memory.
+- A read of the store blocks a thread of the client runtime.
+
+These steps remain, with files relative to `crates/`:
+
 7. **Prefetching** (`ledger/src/validator.rs`, `ledger-core/src/preview.rs`, `execute/cleanup.rs`): `DiskStore` lacks `prefetch_keys` and a cache of entries. A lock looks each key up twice, and an absent key three times.
    The work meter counts processor time, and so no wait for the disk: bound the cold keys per block in `ledger-core/src/builder`. A leader that waits 3 s for its store must hand over. Keep the locks in memory.
-8. **Scrub:** sum the digests of `iterate_record_pages` on an agreed state in the background, and treat a mismatch as a divergence. It replaces the check at each start. A pinned version keeps its files from being freed.
 9. **Limits** (`copy_quotas.rs`, `retention.rs`, `usage.rs`): the quotas assume that sets live 44 blocks. `visit_replaced_pages` counts nothing for a durable store, although a listing then retains up to 300 sets and old files.
    Count disk and memory apart, under a new rule.
-11. Measure 500 million records, cold, and test power loss. `crates/store` has been tested only with SIGKILL, which keeps unsynced writes.
+11. Measure 500 million records, cold.
 
 ## Leads
 

@@ -6,7 +6,7 @@ The record map was one copy-on-write tree ([the state](ledger-state.md)). Lockin
 both. The benchmarks gave each match adjacent keys, which share two leaves. With scattered keys a start copied 200 KB. The leader gives one principal 90 ms per block, so
 about 300 matches started per second, where the budget allows 2,000. The tree also has to fit in memory, and every snapshot rewrites it. The aim is 500 million records on 32 GiB.
 
-Done: the layers, and a store on disk that nodes do not use yet. [Open work](open-work.md#the-record-store-on-disk) has the remaining steps.
+[Open work](open-work.md#the-record-store-on-disk) has what remains.
 
 ## The layers
 
@@ -14,8 +14,7 @@ Done: the layers, and a store on disk that nodes do not use yet. [Open work](ope
 The digest is the same sum over entries, so no hash and no format changed.
 
 - **A merge changes no contents.** It writes the oldest set to the store, and swaps the list of sets of every live version that has that set. Older versions keep their base.
-  So any thread may merge any state at any time, and consensus does not know of it. A node's thread merges the parent of the retained blocks. If it is 8 blocks late, or in a
-  test without it, the next block merges. The simulator does all three, and merges too early as well.
+  So consensus does not know of it. A store in memory, which only tests have now, is merged by the block that finds a set 48 blocks old. The results below are of that store.
 - **Pages are still copied**, by the merge. But they are freed after two blocks instead of 40, and off the block's path. A change counts as its old entry and 256 B against the copy quota.
 - **Reads own their page** by a reference count, and copy no value.
 - **Filters.** Each set has a Bloom filter, and 16 sets share another. They also hold each key's prefixes that end with a slash, so a claim of `player/7/` skips the sets too.
@@ -98,9 +97,40 @@ Creating the store ran at 270 MB per core-second, and a scan at 225. So without 
 
 ## The design of the rest
 
-- **A restart point is a pair:** the store at height H, and a snapshot of everything else at H, the *rows*. Write and sync the rows, wait until H is 40 blocks old, write one batch for H, and only then
-  delete the previous rows and log. At a start, the store's height selects the rows. A durable store is therefore merged only on request, and 150 to 300 sets are then in memory.
 - **Locks** are in the same map, so they reach the store. That doubles the writes of a long match, and a live match would be read from disk.
   An index of the locks in memory, 30 B for each, avoids those reads. It can be rebuilt at a start by looking up the rows' keys, but 10 million cold lookups take minutes, so store it with the rows.
 - **Names and outcomes** go into the same layers, under the key prefixes `f8` to `fe`, which no UTF-8 key has. One batch then covers them all. Each table keeps its own digest and count, over its keys without the prefix.
-- **The stream format stays.** `write_snapshot` already streams from the layers in bounded memory, and is right for a transfer and a backup. Only its reader must change.
+
+## Nodes on the store
+
+### The restart point
+
+fjall has no checkpoints, so the store has one height, and the rest of the state (the *rows*) must be stored to match it.
+
+| Option | |
+|---|---|
+| Two files of rows, of which the store's height selects one | The first design, and not built. The batch is then the commit point, beside the rename that consensus orders with the log. A start must choose before it opens the log, a file must survive a declined snapshot, and a fetched state races with a merge into the store that it replaces. |
+| The rows also have the unmerged changes, as a redo log | Chosen. The rename of `snapshot` stays the only commit point, and the log's code does not change. It writes each changed key once more, where the store's compactions write it about six times. |
+
+The invariant is that **the store is never ahead of the durable restart point**. The rows name their store by a random ID, and the range of its heights that they accept. Their changes are idempotent within it, so a start repeats the merge without asking whether it happened.
+A store outside that range is corrupt. A transfer and a migration fill a new directory, and the same rename switches to it. An earlier release's snapshot stays in place until then, and no snapshot is written before version 6 is active.
+
+A snapshot is also due after 400 change sets or 256 MiB of them. The log's size alone would let a quiet chain collect a day of sets, and a block of 20 B per key can change 64 KB per key.
+
+The simulator restarts before and after merges, and scrubs each loaded state. `rows-omit-deletions` is its injected bug.
+
+### Transfers
+
+The sender streams its state of 40 blocks ago, as it did for a diverged peer. Keeping the restart point's state instead would retain a second version of every delegation. Unlike for a divergence it need not be confirmed, because that may need the receiver.
+The stream is the rows and then the store's raw pages. The receiver copies the rows without decoding them, so it still frees its own state before it loads the other.
+
+The plan was to resume at a key, because two streams of one state differ in their page boundaries. Keeping the stream itself alive on a thread, with its last 32 MiB, needs no knowledge of keys in `replication`, and also survives a new restart point.
+Both ends sum the pages' digests. A sender with a wrong record therefore repairs itself, where a receiver used to find out at its next start.
+
+### What the tests found
+
+- A start without a snapshot loaded the import again. That needs space for its sort, and failed `storage/failed-install-leaves-disk-full`. The store now keeps the rows of its genesis as a cache.
+- Creating a store takes about 45 syncs. An empty one is therefore created by its first merge, or a start on a slow disk would wait for all of them.
+- `storage/power-loss-in-record-store` copies an ext4 image before each sync: 282 copies in one run, of a creation, merges, a compaction, a transfer and a migration. All loaded and replayed.
+
+The scrub is weaker than the check that it replaces in one way: a node serves between its start and the scrub's end. Checksums cover that time, except for a value that was already wrong in the node's memory, and which it had served before the restart too.

@@ -48,6 +48,7 @@ pub struct AgreedDigest {
 /// Which of its states a voter sends as a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SnapshotKind {
+    /// That state or a later committed one, which need not be confirmed.
     RestartPoint,
     /// A recent state of its application, which three voters have confirmed.
     AgreedState,
@@ -107,6 +108,7 @@ pub struct HardState {
 pub struct SnapshotMetadata {
     /// The last entry that the snapshot includes.
     pub position: LogPosition,
+    /// The size of the whole state.
     pub byte_count: u64,
 }
 

@@ -105,6 +105,7 @@ pub enum Output {
         position: LogPosition,
         state: Box<State>,
     },
+    /// Once that is durable, merge the snapshot's state into the record store, and no sooner.
     SetRestartPoint(LogPosition),
     /// Call `Consensus::handle_divergence`.
     Diverged,

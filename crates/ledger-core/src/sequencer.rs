@@ -9,7 +9,7 @@ use leasehold_consensus::{AgreedDigest, Entry, Event, LogIndex, LogPosition, Ter
 use leasehold_ledger_state::{BlockPrefix, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{
-    Agreement, Block, Error, Height, NodeIndex, StateHash, Time, VersionRange,
+    Agreement, Block, ClusterVersion, Error, Height, NodeIndex, StateHash, Time, VersionRange,
 };
 
 use crate::forwarding::{Forwarder, Received};
@@ -20,6 +20,12 @@ use crate::{BlockRecord, Command, CpuClock, Output, PeerVersions, PerClass, View
 
 /// Small blocks can be slow to execute, so the log's size alone does not bound a restart's replay.
 const MAX_REPLAY_DURATION: Duration = Duration::from_secs(120);
+/// Change sets stay in memory until a snapshot covers them, and each one slows the lookups. A small
+/// block can change many bytes, so the log's size bounds neither.
+const MAX_CHANGE_SETS: u64 = 400;
+const MAX_CHANGE_SET_BYTES: u64 = 256 << 20;
+/// A release without it cannot read this one's snapshots, and can return until it is active.
+const FIRST_STORE_VERSION: ClusterVersion = 6;
 
 /// A snapshot that is not yet the restart point. It becomes one only after
 /// `FEED_RETENTION_BLOCKS` more blocks, so that a restarted node can serve every live lease's feed.
@@ -53,6 +59,8 @@ pub struct Sequencer {
     /// The commit index at an `Event::SnapshotDue`, until it is published.
     snapshot_due_index: Option<LogIndex>,
     snapshot: Option<PendingSnapshot>,
+    /// That of the latest snapshot, or of the loaded state.
+    snapshot_height: Height,
     /// The execution time of the blocks after the latest snapshot.
     replay_duration: Duration,
     /// `Event::Recovered` has occurred.
@@ -67,6 +75,7 @@ impl Sequencer {
     /// `state` is that of the restart point at `position`, or of genesis at the default position.
     pub fn new(name: &str, node: NodeIndex, position: LogPosition, state: State) -> Self {
         Self {
+            snapshot_height: state.get_height(),
             view: Arc::new(View::new(name, node, position, state)),
             unpublished: Some(Unpublished::default()),
             prefix: None,
@@ -212,7 +221,20 @@ impl Sequencer {
     /// Follows `release_state`, with the state of a peer's snapshot.
     pub fn handle_restore(&mut self, position: LogPosition, state: State) {
         (self.unpublished, self.replay_duration) = (Some(Unpublished::default()), Duration::ZERO);
+        self.snapshot_height = state.get_height();
         self.publish(|view| view.replace_state(position, state));
+    }
+
+    /// Makes a snapshot due after the next entry, because the loaded state is slow to load again.
+    pub fn request_snapshot(&mut self) {
+        self.snapshot_due_index = Some(self.view.position.index + 1);
+    }
+
+    /// Reports that the records do not have the digest that the state hash covers.
+    pub fn handle_corrupt_records(&mut self) {
+        if self.unpublished.is_some() {
+            self.start_repair(self.view.get_height());
+        }
     }
 
     /// Returns false if a restore has made the snapshot obsolete.
@@ -292,6 +314,10 @@ impl Sequencer {
             %height, %own_hash, %agreed_hash,
             "this node's state differs from that of three voters, so it loads theirs"
         );
+        self.start_repair(height);
+    }
+
+    fn start_repair(&mut self, height: Height) {
         self.diverged_height = Some(height);
         Arc::make_mut(&mut self.view).divergence_count += 1;
         self.outputs.push_back(Output::Diverged);
@@ -366,10 +392,19 @@ impl Sequencer {
         let (position, height) = (self.view.position, self.view.get_height());
         // The voters differ by up to a half, so that a quorum rarely writes snapshots at once.
         let rank = u32::from(self.view.node) % VOTER_COUNT as u32;
+        let exceeds = |value: u64, limit: u64| value >= limit * u64::from(8 + rank) / 8;
+        let (set_count, set_bytes) = self.view.state.measure_change_sets(self.snapshot_height);
         let is_due = self.snapshot_due_index.is_some_and(|index| index <= position.index)
-            || self.replay_duration >= MAX_REPLAY_DURATION * (8 + rank) / 8;
-        if is_due && self.is_view_confirmed() && self.snapshot.is_none() {
+            || self.replay_duration >= MAX_REPLAY_DURATION * (8 + rank) / 8
+            || exceeds(set_count as u64, MAX_CHANGE_SETS)
+            || exceeds(set_bytes, MAX_CHANGE_SET_BYTES);
+        if is_due
+            && self.is_view_confirmed()
+            && self.snapshot.is_none()
+            && self.view.state.get_active_version() >= FIRST_STORE_VERSION
+        {
             (self.snapshot_due_index, self.replay_duration) = (None, Duration::ZERO);
+            self.snapshot_height = height;
             self.snapshot = Some(PendingSnapshot { position, height, is_written: false });
             let state = Box::new(self.view.state.clone());
             self.outputs.push_back(Output::WriteSnapshot { position, state });

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_consensus::{LogPosition, Term};
+use leasehold_consensus::{LogPosition, SnapshotKind, Term};
 use leasehold_ledger_state::{BlockEffects, State};
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, VOTER_COUNT};
 use leasehold_protocol::{
@@ -143,17 +143,17 @@ impl View {
         }
     }
 
-    /// Returns the state from which a divergent peer starts again. It precedes the retained blocks,
-    /// so that the peer can serve every live lease's feed.
-    pub fn find_agreed_state(&self) -> Option<(LogPosition, State)> {
+    /// Returns the state from which a lagging or divergent peer starts again. It precedes the retained
+    /// blocks, so that the peer can serve every live lease's feed, and so does not precede the restart point.
+    pub fn find_transfer_state(&self, kind: SnapshotKind) -> Option<(LogPosition, State)> {
         let oldest = self.parents.front().map(|parent| (parent.0, &parent.1));
         let (position, state) = oldest.unwrap_or((self.position, &self.state));
-        self.is_recovered.then(|| (position, state.clone()))
-    }
-
-    /// Returns the state whose changes the driver should merge: the parent of the retained blocks.
-    pub fn find_oldest_state(&self) -> Option<&State> {
-        self.parents.front().map(|parent| &parent.1)
+        let is_available = match kind {
+            // The confirmation may need that peer. A released state has the default position.
+            SnapshotKind::RestartPoint => position.index > 0,
+            SnapshotKind::AgreedState => self.is_recovered,
+        };
+        is_available.then(|| (position, state.clone()))
     }
 
     pub fn get_height(&self) -> Height {

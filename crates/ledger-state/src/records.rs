@@ -322,7 +322,8 @@ impl State {
     }
 
     /// Moves the changes of all blocks up to this state into the record store, for this state and
-    /// all that descend from it. That changes no contents, so any thread may do it at any time.
+    /// all that descend from it. That changes no contents, so any thread may do it. A durable store
+    /// must not get ahead of the restart point.
     pub fn merge_changes(&self) -> std::io::Result<()> {
         self.maps.records.merge_changes(self.get_height())
     }

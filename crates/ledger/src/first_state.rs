@@ -9,8 +9,8 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_config::{GenesisFile, LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
+use leasehold_os::is_unreadable_data;
 use leasehold_protocol::StateHash;
-use leasehold_replication::is_unreadable_data;
 
 const FORMAT_VERSION: u32 = 2;
 

@@ -1,33 +1,35 @@
-//! A thread that moves old change sets into the record store, so that no block has to.
+//! A thread that moves the change sets of each restart point into the record store, and compacts that.
 
-use std::thread;
+use std::time::Instant;
+use std::{io, thread};
 
 use anyhow::Context;
 use crossbeam_channel::Sender;
 use leasehold_ledger_state::State;
 
-/// Sends `None` to wait for the thread.
-pub(crate) struct Merger(Sender<Option<State>>);
+#[derive(Clone)]
+pub(crate) struct Merger(Sender<State>);
 
 impl Merger {
-    /// The thread keeps the normal priority, because a block waits for it once it is 8 blocks late.
-    pub fn start(report_failure: impl FnOnce(anyhow::Error) + Send + 'static) -> Self {
-        let (sender, states) = crossbeam_channel::bounded::<Option<State>>(0);
-        let thread = thread::Builder::new().name("merger".to_owned()).spawn(move || {
-            let result = states.iter().flatten().try_for_each(|state| state.merge_changes());
+    pub fn start(report_failure: impl FnOnce(anyhow::Error) + Send + 'static) -> io::Result<Self> {
+        let (sender, states) = crossbeam_channel::unbounded::<State>();
+        thread::Builder::new().name("merger".to_owned()).spawn(move || {
+            leasehold_os::mark_background();
+            let result = states.iter().try_for_each(|state| {
+                let (state, start_time) =
+                    (states.try_iter().last().unwrap_or(state), Instant::now());
+                state.merge_changes().map(|()| {
+                    let (height, duration) = (state.get_height(), start_time.elapsed());
+                    tracing::info!(%height, ?duration, "merged the changes into the record store");
+                })
+            });
             result.context("cannot write to the record store").unwrap_or_else(report_failure);
-        });
-        thread.expect("the process can start threads");
-        Self(sender)
+        })?;
+        Ok(Self(sender))
     }
 
-    /// Does nothing during a merge. The next request then covers `state` too.
-    pub fn request_merge(&self, state: &State) {
-        drop(self.0.try_send(Some(state.clone())));
-    }
-
-    /// Afterwards the thread holds no state.
-    pub fn wait_until_idle(&self) {
-        drop(self.0.send(None));
+    /// `state` is that of the durable restart point, so the store is never ahead of that.
+    pub fn request_merge(&self, state: State) {
+        drop(self.0.send(state));
     }
 }

@@ -1,19 +1,15 @@
 //! Starts and stops a ledger node.
 
-use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use leasehold_config::{GenesisFile, LedgerConfig};
-use leasehold_consensus::LogPosition;
 use leasehold_ledger_core::Sequencer;
-use leasehold_ledger_state::{State, is_corrupt_snapshot};
-use leasehold_protocol::StateHash;
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_replication::{Replication, ReplicationConfig, SnapshotReader, Storage};
+use leasehold_replication::{Replication, ReplicationConfig, Storage};
 use prometheus_client::registry::Registry;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,18 +18,21 @@ use tokio::sync::{oneshot, watch};
 use crate::NodeHandle;
 use crate::active_version::{check_active_version, record_active_version};
 use crate::connection::{AnonymousLimits, accept_clients};
-use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::last_principals::record_principals;
 use crate::liveness_file::read_record;
 use crate::liveness_thread::start_liveness_thread;
+use crate::loading::{LoadedState, load_checked_state};
+use crate::merger::Merger;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
 use crate::published_digest::DigestFile;
 use crate::runtimes::Runtimes;
-use crate::sequencer_thread::{SequencerHandle, SequencerThread};
+use crate::scrubber::run_scrubber;
+use crate::sequencer_thread::{Input, SequencerHandle, SequencerThread};
 use crate::start_marker::{check_marker, create_marker};
+use crate::stores::Stores;
 use crate::validator::{Validator, run_validator};
 
 /// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
@@ -54,20 +53,28 @@ pub fn run_ledger(
     mut config: LedgerConfig,
     required_poll_answers: Option<usize>,
 ) -> anyhow::Result<()> {
-    config.limits = config
-        .limits
-        .fit_open_file_limit_with_reserve(DESCRIPTORS_PER_CONNECTION, PEER_DESCRIPTORS);
+    config.limits = config.limits.fit_open_file_limit_with_reserve(
+        DESCRIPTORS_PER_CONNECTION,
+        PEER_DESCRIPTORS + leasehold_store::MAX_OPEN_FILES,
+    );
     let genesis = config.load_genesis()?;
     let has_chain_started = check_marker(&config, genesis.chain_id)?;
     check_active_version(&config.data_dir)?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     let had_snapshot = snapshot.is_some();
-    let (position, state, first_state_hash) =
+    let (LoadedState { position, state, store, is_from_rows }, first_state_hash) =
         load_checked_state(&config, &genesis, &mut storage, snapshot, true)?;
     if has_chain_started {
         storage.expect_entries();
     }
+    storage.add_store_bytes(store.count_bytes());
+    // The last process may have stopped before its merge.
+    let unmerged_state = is_from_rows.then(|| state.to_records_only());
     let mut sequencer = Sequencer::new(&config.name, config.index, position, state);
+    // Each start repeats the migration until this snapshot replaces the earlier release's.
+    if !is_from_rows && position.index > 0 {
+        sequencer.request_snapshot();
+    }
     let (digest_file, recorded_digests) =
         DigestFile::open(&config.data_dir, first_state_hash, !storage.is_empty())?;
     sequencer.expect_digests(&recorded_digests);
@@ -102,8 +109,16 @@ pub fn run_ledger(
         replication_config.consensus.required_poll_answers = answer_count;
     }
     let (view, views) = watch::channel(sequencer.get_view().clone());
-    let application =
-        SequencerHandle { inputs: input_sender.clone(), views, digest_file: Arc::new(digest_file) };
+    let failures = input_sender.clone();
+    let merger = Merger::start(move |error| drop(failures.send(Input::Failure(error))))?;
+    unmerged_state.into_iter().for_each(|state| merger.request_merge(state));
+    let stores = Stores::new(&config.data_dir, store.clone());
+    let (inputs_of_scrubber, views_of_scrubber) = (input_sender.clone(), views.clone());
+    thread::Builder::new()
+        .name("scrubber".to_owned())
+        .spawn(move || run_scrubber(&views_of_scrubber, &inputs_of_scrubber))?;
+    let digest_file = Arc::new(digest_file);
+    let application = SequencerHandle { inputs: input_sender.clone(), views, digest_file, stores };
     let replication = Replication::start(replication_config, storage, application)?;
     let (validator, validator_inputs) = Validator::new();
     let mut registry = Registry::default();
@@ -125,7 +140,8 @@ pub fn run_ledger(
     }));
 
     let (failure_sender, failure) = oneshot::channel();
-    let sequencer_thread = SequencerThread::new(node.clone(), sequencer, input_sender);
+    let sequencer_thread =
+        SequencerThread::new(node.clone(), sequencer, input_sender, store, merger);
     thread::Builder::new()
         .name("sequencer".to_owned())
         .spawn(move || failure_sender.send(sequencer_thread.run(inputs, commands)).ok())?;
@@ -168,87 +184,6 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
         replication.consensus.retained_log_bytes = byte_count.saturating_mul(4);
     }
     replication
-}
-
-/// Also returns the hash of the chain's first state, if it is known. Without
-/// `quarantines_snapshot`, an unusable snapshot is an error.
-pub(crate) fn load_checked_state(
-    config: &LedgerConfig,
-    genesis: &GenesisFile,
-    storage: &mut Storage,
-    snapshot: Option<SnapshotReader>,
-    quarantines_snapshot: bool,
-) -> anyhow::Result<(LogPosition, State, Option<StateHash>)> {
-    // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
-    let mut first_state_hash =
-        read_first_state_hash(config, genesis)?.filter(|_| !storage.is_empty());
-    if first_state_hash.is_none() && snapshot.is_some() {
-        // A node with a snapshot does not need the import or the backup, which may be gone.
-        match load_state(genesis, None).map(|(_, state)| state.get_recorded_hash()) {
-            Ok(hash) => first_state_hash = Some(check_first_state(config, None, hash)?),
-            Err(error) => tracing::warn!("peers cannot compare this node's genesis: {error:#}"),
-        }
-    }
-    let start_time = Instant::now();
-    let has_snapshot = snapshot.is_some();
-    let (position, state) = match load_state(genesis, snapshot) {
-        Err(error) if !quarantines_snapshot => return Err(error),
-        // Its file's checksums are valid if the state was wrong when it was written.
-        Err(error) if has_snapshot && error.downcast_ref().is_some_and(is_corrupt_snapshot) => {
-            tracing::error!("{error:#}");
-            storage.quarantine_snapshot()?;
-            load_state(genesis, None)?
-        }
-        Err(_) if storage.quarantine_corrupt_snapshot()? => load_state(genesis, None)?,
-        result => result?,
-    };
-    let (height, duration) = (state.get_height(), start_time.elapsed());
-    let state_hash = state.get_hash();
-    tracing::info!(%height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
-    if position == LogPosition::default() {
-        let hash = state.get_recorded_hash();
-        first_state_hash = Some(check_first_state(config, first_state_hash, hash)?);
-    }
-    Ok((position, state, first_state_hash))
-}
-
-/// Also verifies the file's end, which the state does not need but a transfer to a peer does.
-fn read_whole_snapshot(mut snapshot: SnapshotReader) -> io::Result<State> {
-    let state = State::read_snapshot(&mut snapshot)?;
-    io::copy(&mut snapshot, &mut io::sink()).map(|_| state)
-}
-
-fn load_state(
-    genesis: &GenesisFile,
-    snapshot: Option<SnapshotReader>,
-) -> anyhow::Result<(LogPosition, State)> {
-    let position = snapshot.as_ref().map(SnapshotReader::get_position).unwrap_or_default();
-    let state = match snapshot {
-        Some(snapshot) => read_whole_snapshot(snapshot).context("cannot load the snapshot")?,
-        None if let Some(backup) = &genesis.backup => {
-            let state = State::read_snapshot(BufReader::new(backup.open()?));
-            let mut state = state.context("cannot load the backup")?;
-            let (height, state_hash) = (state.get_height(), state.get_recorded_hash());
-            tracing::info!(%height, %state_hash, "loaded the backup");
-            if !genesis.principals.is_empty() {
-                state.replace_principals(&genesis.principals)?;
-            }
-            if genesis.generation > 0 {
-                state.start_generation(genesis.generation)?;
-            }
-            state.restore_as_chain(genesis.chain_id)
-        }
-        None => {
-            let open = |path: &std::path::Path| {
-                File::open(path).with_context(|| format!("cannot open {}", path.display()))
-            };
-            let mut import =
-                genesis.import.as_ref().map(|import| open(&import.path)).transpose()?;
-            let import = import.as_mut().map(|file| file as &mut dyn Read);
-            State::from_genesis(&genesis.to_genesis(), import).context("cannot load the genesis")?
-        }
-    };
-    Ok((position, state))
 }
 
 async fn wait_for_shutdown(

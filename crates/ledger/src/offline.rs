@@ -1,27 +1,29 @@
 //! Reads the state of a stopped node, for the backup of a chain that cannot continue.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use leasehold_config::LedgerConfig;
 use leasehold_consensus::LogPosition;
 use leasehold_ledger_state::State;
 use leasehold_protocol::Block;
 use leasehold_replication::Storage;
 
-use crate::node::load_checked_state;
+use crate::loading::{LoadedState, load_checked_state};
 
 /// Executes the node's whole log, because its last entries may have committed without its knowledge.
-pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State)> {
+/// The state reads from the data directory, which the returned `Storage` keeps locked.
+pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State, Storage)> {
     let genesis = config.load_genesis()?;
     crate::active_version::check_active_version(&config.data_dir)?;
     let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
     // A quarantine takes the log too, which another node's snapshot can still make usable.
-    let (mut position, mut state, _) =
+    let (LoadedState { mut position, mut state, .. }, _) =
         load_checked_state(config, &genesis, &mut storage, snapshot, false)?;
     ensure!(
         !storage.is_empty() && !storage.has_lost_data(),
         "the data in {} is corrupt or missing; use another ledger node",
         config.data_dir.display()
     );
+    state.verify_records(|_| {}).context("cannot load the snapshot")?;
     for entry in storage.read_entries() {
         let entry = entry?;
         if !entry.data.is_empty() {
@@ -35,5 +37,5 @@ pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, St
         }
         position = entry.position;
     }
-    Ok((position, state))
+    Ok((position, state, storage))
 }

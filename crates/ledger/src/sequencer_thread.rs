@@ -9,13 +9,14 @@ use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, select_biased};
 use leasehold_consensus::{Event, LogPosition};
 use leasehold_ledger_core::{Class, Command, Output, Sequencer, Step, View};
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{State, is_corrupt_snapshot};
 use leasehold_os::read_clock;
 use leasehold_protocol::{StateHash, Time};
 use leasehold_replication::{
-    AgreedState, Application, DigestWriter, GossipHandler, SnapshotReader, StateSource,
-    WrittenSnapshot,
+    AgreedState, Application, AttachedStore, DigestWriter, GossipHandler, SnapshotReader,
+    StateReceiver, StateSource, WrittenSnapshot,
 };
+use leasehold_store::StoreDirectory;
 use tokio::sync::watch;
 
 use crate::NodeHandle;
@@ -23,6 +24,7 @@ use crate::disposal::Disposal;
 use crate::merger::Merger;
 use crate::published_digest::DigestFile;
 use crate::relay_queue::RelayQueue;
+use crate::stores::Stores;
 
 /// A smaller change of the wall clock is ignored, so that the differences between the blocks'
 /// timestamps are exactly those of the monotonic clock.
@@ -33,7 +35,9 @@ pub(crate) enum Input {
     Event(Event, Option<Sender<Option<StateHash>>>),
     /// The sender is dropped when the state has been freed.
     ReleaseState(Sender<()>),
-    Restore(LogPosition, Box<State>),
+    Restore(LogPosition, Box<State>, StoreDirectory),
+    /// A scan of all records has failed, in the state of a view with that `divergence_count`.
+    ScanFailed(u32, io::Error),
     SnapshotWritten(LogPosition, WrittenSnapshot),
     Failure(anyhow::Error),
 }
@@ -43,6 +47,7 @@ pub(crate) struct SequencerHandle {
     pub inputs: Sender<Input>,
     pub views: watch::Receiver<Arc<View>>,
     pub digest_file: Arc<DigestFile>,
+    pub stores: Arc<Stores>,
 }
 
 impl SequencerHandle {
@@ -61,14 +66,28 @@ impl Application for SequencerHandle {
     }
 
     fn create_state_source(&self) -> StateSource {
-        let views = self.views.clone();
-        Box::new(move || {
-            let (position, state) = views.borrow().find_agreed_state()?;
-            Some(AgreedState {
-                position,
-                write_state: Box::new(move |output| state.write_snapshot(output)),
-            })
+        let (views, inputs) = (self.views.clone(), self.inputs.clone());
+        Box::new(move |kind| {
+            let (view, inputs) = (views.borrow().clone(), inputs.clone());
+            let ((position, state), divergence_count) =
+                (view.find_transfer_state(kind)?, view.divergence_count);
+            let write_state = move |output: &mut dyn io::Write| {
+                state.write_transfer(output).map_err(|error| {
+                    let kind = error.kind();
+                    // The peer tries again, so a full queue only delays the report.
+                    if kind != io::ErrorKind::BrokenPipe {
+                        drop(inputs.try_send(Input::ScanFailed(divergence_count, error)));
+                    }
+                    kind.into()
+                })
+            };
+            Some(AgreedState { position, write_state: Box::new(write_state) })
         })
+    }
+
+    fn create_state_receiver(&self) -> StateReceiver {
+        let stores = self.stores.clone();
+        Arc::new(move |input, output| stores.receive_state(input, output).map(Some))
     }
 
     fn create_digest_writer(&self) -> DigestWriter {
@@ -86,7 +105,8 @@ impl Application for SequencerHandle {
         self.send_input(Input::ReleaseState(sender));
         _ = released.recv();
         let position = snapshot.get_position();
-        self.send_input(Input::Restore(position, Box::new(State::read_snapshot(snapshot)?)));
+        let (state, store) = self.stores.load_received_state(snapshot)?;
+        self.send_input(Input::Restore(position, Box::new(state), store));
         Ok(())
     }
 
@@ -103,6 +123,8 @@ pub(crate) struct SequencerThread {
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
     view_disposal: Disposal<Arc<View>>,
+    /// That of the sequencer's state.
+    store: StoreDirectory,
     merger: Merger,
     /// When the last block was proposed or executed, until it is published.
     execution_time: Option<Time>,
@@ -111,8 +133,13 @@ pub(crate) struct SequencerThread {
 }
 
 impl SequencerThread {
-    pub fn new(node: NodeHandle, sequencer: Sequencer, input_sender: Sender<Input>) -> Self {
-        let failures = input_sender.clone();
+    pub fn new(
+        node: NodeHandle,
+        sequencer: Sequencer,
+        input_sender: Sender<Input>,
+        store: StoreDirectory,
+        merger: Merger,
+    ) -> Self {
         Self {
             node,
             sequencer,
@@ -121,7 +148,8 @@ impl SequencerThread {
             snapshot_thread: None,
             written_snapshot: None,
             view_disposal: Disposal::start(),
-            merger: Merger::start(move |error| drop(failures.send(Input::Failure(error)))),
+            store,
+            merger,
             execution_time: None,
             wall_clock_offset: Duration::ZERO,
         }
@@ -204,7 +232,17 @@ impl SequencerThread {
                 }
             }
             Input::ReleaseState(_released) => self.release_state(),
-            Input::Restore(position, state) => self.sequencer.handle_restore(position, *state),
+            Input::Restore(position, state, store) => {
+                self.store = store;
+                self.sequencer.handle_restore(position, *state);
+            }
+            // That state has been replaced.
+            Input::ScanFailed(count, _) if count != self.sequencer.get_view().divergence_count => {}
+            Input::ScanFailed(_, error) if is_corrupt_snapshot(&error) => {
+                tracing::error!(%error, "this node's records differ from its state hash, so it loads a voter's state");
+                self.sequencer.handle_corrupt_records();
+            }
+            Input::ScanFailed(_, error) => return Err(error.into()),
             Input::SnapshotWritten(position, snapshot) => {
                 if self.sequencer.handle_snapshot_written(position) {
                     self.written_snapshot = Some(snapshot);
@@ -231,7 +269,6 @@ impl SequencerThread {
         self.sequencer.release_state();
         self.dispatch_outputs();
         self.view_disposal.wait_until_empty();
-        self.merger.wait_until_idle();
         self.written_snapshot = None;
         // That thread holds a version of the state. The input queue has room for its result.
         if let Some(thread) = self.snapshot_thread.take() {
@@ -282,7 +319,6 @@ impl SequencerThread {
         let replication = &self.node.0.replication;
         replication.raise_active_version(view.state.get_active_version());
         self.sequencer.set_peer_versions(replication.list_peer_versions());
-        view.find_oldest_state().into_iter().for_each(|state| self.merger.request_merge(state));
         let previous = self.node.0.view.send_replace(view);
         if has_undecoded_models {
             self.node.0.validator.request_model_decoding();
@@ -300,17 +336,25 @@ impl SequencerThread {
 
     fn spawn_snapshot(&mut self, position: LogPosition, state: Box<State>) {
         let replication = self.node.0.replication.clone();
-        let sender = self.input_sender.clone();
+        let (sender, store, merger) =
+            (self.input_sender.clone(), self.store.clone(), self.merger.clone());
         self.snapshot_thread = Some(thread::spawn(move || {
             leasehold_os::mark_background();
             let start_time = read_clock();
-            let result =
-                replication.write_snapshot(position, |output| state.write_snapshot(output));
+            let result = replication
+                .write_snapshot(position, |output| state.write_rows(store.get_id(), output));
             let duration = read_clock() - start_time;
             _ = sender.send(match result.context("cannot write a snapshot") {
                 Ok(snapshot) => {
                     tracing::info!(height = %state.get_height(), ?duration, "wrote a snapshot");
-                    Input::SnapshotWritten(position, snapshot)
+                    let records = state.to_records_only();
+                    let handle_decision = Box::new(move |is_installed| {
+                        if is_installed {
+                            merger.request_merge(records);
+                        }
+                    });
+                    let store = AttachedStore { byte_count: store.count_bytes(), handle_decision };
+                    Input::SnapshotWritten(position, snapshot.attach_store(store))
                 }
                 Err(error) => Input::Failure(error),
             });

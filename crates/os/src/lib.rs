@@ -4,6 +4,7 @@ mod clock;
 mod cores;
 mod file_owner;
 mod process;
+mod read_errors;
 mod scheduling;
 
 pub use clock::{read_clock, read_thread_clock};
@@ -12,4 +13,5 @@ pub use file_owner::run_as_directory_owner;
 pub use process::{
     block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
 };
+pub use read_errors::is_unreadable_data;
 pub use scheduling::{is_marked_idle, mark_background, mark_idle, mark_interactive};

@@ -3,8 +3,9 @@
 //!
 //! `cargo run --release -p leasehold-replication --example measure_latency -- SNAPSHOT_MIB`
 
-use std::io;
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -14,16 +15,32 @@ use leasehold_consensus::{Event, LogPosition, Role};
 use leasehold_protocol::ChainId;
 use leasehold_protocol::StateHash;
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_replication::{Application, Replication, ReplicationConfig, SnapshotReader, Storage};
+use leasehold_replication::{
+    AgreedState, Application, Replication, ReplicationConfig, SnapshotReader, StateSource, Storage,
+};
 
 const BLOCK_BYTES: usize = 800 * 4096;
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
+
+/// The position and the size in MiB of the state that a wiped voter fetches.
+static SNAPSHOT: OnceLock<(LogPosition, usize)> = OnceLock::new();
+
+fn write_state(output: &mut dyn Write) -> io::Result<()> {
+    let chunk = vec![7; 1 << 20];
+    (0..SNAPSHOT.wait().1).try_for_each(|_| output.write_all(&chunk))
+}
 
 struct Discard;
 
 impl Application for Discard {
     fn handle_event(&mut self, _: Event) -> Option<StateHash> {
         None
+    }
+
+    fn create_state_source(&self) -> StateSource {
+        Box::new(|_| {
+            Some(AgreedState { position: SNAPSHOT.get()?.0, write_state: Box::new(write_state) })
+        })
     }
 
     fn restore_snapshot(&mut self, mut snapshot: SnapshotReader) -> io::Result<()> {
@@ -98,12 +115,9 @@ fn main() -> io::Result<()> {
     measure_phase("steady state", leader, follower, || sleep(Duration::from_secs(8)));
     let status = leader.get_status();
     let position = LogPosition { term: status.term, index: status.commit_index };
+    SNAPSHOT.get_or_init(|| (position, snapshot_mib));
     measure_phase("writing a snapshot", leader, follower, || {
-        let chunk = vec![7; 1 << 20];
-        let snapshot = leader.write_snapshot(position, |output| {
-            (0..snapshot_mib).try_for_each(|_| output.write_all(&chunk))
-        });
-        leader.set_restart_point(snapshot.unwrap());
+        leader.set_restart_point(leader.write_snapshot(position, write_state).unwrap());
     });
     wiped.stop();
     let replacement = start_node((leader_index + 2) % 5, "wiped");

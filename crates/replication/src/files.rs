@@ -6,6 +6,7 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
+use leasehold_os::is_unreadable_data;
 use leasehold_protocol::ChainId;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
@@ -65,15 +66,6 @@ pub(crate) fn read_if_complete(input: &mut impl Read, buffer: &mut [u8]) -> io::
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
         result => result.map(|()| true).map_err(classify_read_error),
     }
-}
-
-/// Whether a read failed because of a bad sector, or of a checksum of the file system.
-pub fn is_unreadable_data(error: &io::Error) -> bool {
-    #[cfg(target_os = "linux")]
-    if error.raw_os_error() == Some(libc::EUCLEAN) {
-        return true;
-    }
-    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
 }
 
 /// Unreadable data counts as corrupt, since each start would fail at it again.

@@ -11,17 +11,17 @@ mod replication;
 mod segment;
 mod send_queue;
 mod snapshot;
+mod snapshot_stream;
 mod snapshot_transfer;
 mod storage;
 mod transport;
 mod versions;
 
-pub use files::is_unreadable_data;
 pub use replication::{
     AgreedState, Application, DigestWriter, GossipHandler, Replication, ReplicationConfig,
-    StateSource, Unavailable,
+    StateReceiver, StateSource, Unavailable,
 };
-pub use snapshot::{SnapshotReader, WrittenSnapshot};
+pub use snapshot::{AttachedStore, DecisionHandler, STORE_PREFIX, SnapshotReader, WrittenSnapshot};
 pub use storage::Storage;
 
 /// Names the file and the cause.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, Mutex};
 
@@ -48,7 +48,8 @@ pub(crate) enum Input {
     Delivered(Option<StateHash>),
     Diverged,
     SnapshotFetched(Option<Box<(WrittenSnapshot, SnapshotReader)>>),
-    SetRestartPoint(WrittenSnapshot),
+    /// With the number of restores that preceded its state.
+    SetRestartPoint(WrittenSnapshot, u64),
     TransferLeadership(Option<NodeIndex>),
     Failure(io::Error),
     Stop,
@@ -108,6 +109,8 @@ pub(crate) struct RaftThread {
     /// The files for the undispatched writes with a restart point, and for the restores, in order.
     pub(crate) restart_points: VecDeque<WrittenSnapshot>,
     pub(crate) restores: VecDeque<SnapshotReader>,
+    /// Counts the fetched snapshots that consensus has used.
+    pub(crate) restore_count: u64,
 }
 
 impl RaftThread {
@@ -185,20 +188,29 @@ impl RaftThread {
             Input::Diverged => consensus.handle_divergence(now),
             Input::SnapshotFetched(fetched) => {
                 let metadata = fetched.as_ref().map(|fetched| fetched.0.metadata);
-                if consensus.handle_snapshot_fetched(metadata)
-                    && let Some((snapshot, reader)) = fetched.map(|fetched| *fetched)
-                {
-                    self.restart_points.push_back(snapshot);
-                    self.restores.push_back(reader);
+                let is_used = consensus.handle_snapshot_fetched(metadata);
+                match fetched.map(|fetched| *fetched) {
+                    Some((snapshot, reader)) if is_used => {
+                        self.restart_points.push_back(snapshot);
+                        self.restores.push_back(reader);
+                        self.restore_count += 1;
+                    }
+                    Some((snapshot, _)) => snapshot.decline(),
+                    None => {}
                 }
             }
-            Input::SetRestartPoint(snapshot) => {
+            Input::SetRestartPoint(snapshot, restore_count) => {
                 // This node has caught up without it.
                 if let Some(partial) = lock(&self.transport.partial_fetch).take() {
                     close_in_background(partial);
                 }
-                if consensus.set_restart_point(snapshot.metadata) {
+                // The snapshot of a replaced state names a store that is about to be deleted.
+                if restore_count == self.restore_count
+                    && consensus.set_restart_point(snapshot.metadata)
+                {
                     self.restart_points.push_back(snapshot);
+                } else {
+                    snapshot.decline();
                 }
             }
             Input::TransferLeadership(target) => {
@@ -278,6 +290,7 @@ pub(crate) fn run_loader(
 pub(crate) fn run_delivery(
     mut application: impl Application,
     deliveries: &Receiver<Delivery>,
+    restore_count: &AtomicU64,
     inputs: &InputSender,
 ) {
     for delivery in deliveries {
@@ -294,6 +307,7 @@ pub(crate) fn run_delivery(
                     inputs.send(Input::Stop);
                     return application.handle_failure(error);
                 }
+                restore_count.fetch_add(1, Ordering::Release);
             }
             Delivery::Failure(error) => return application.handle_failure(error),
         }

@@ -1,16 +1,17 @@
 //! Starts the threads, and is the application's handle to them.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    AgreedDigest, Config, Consensus, Event, ForwardMode, LogIndex, LogPosition, Status, Term,
+    AgreedDigest, Config, Consensus, Event, ForwardMode, LogIndex, LogPosition, SnapshotKind,
+    Status, Term,
 };
 use leasehold_net::{Connector, Listener, NodeIdentity, PEER_LIMITS, TlsFiles};
 use leasehold_os::read_clock;
@@ -24,7 +25,7 @@ use crate::raft_thread::{Input, InputSender, RaftThread, run_delivery, run_loade
 use crate::snapshot::SnapshotStore;
 use crate::transport::Transport;
 use crate::versions::Versions;
-use crate::{Error, SnapshotReader, Storage, WrittenSnapshot};
+use crate::{AttachedStore, Error, SnapshotReader, Storage, WrittenSnapshot};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -70,10 +71,14 @@ pub struct AgreedState {
     pub write_state: Box<WriteState>,
 }
 
-type WriteState = dyn FnOnce(&mut dyn Write) -> io::Result<()>;
+type WriteState = dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send;
 
-/// Returns a state for a divergent peer, unless this node has none that three voters have confirmed.
-pub type StateSource = Box<dyn Fn() -> Option<AgreedState> + Send + Sync>;
+/// Returns a state for a peer, if this node has one of that kind.
+pub type StateSource = Box<dyn Fn(SnapshotKind) -> Option<AgreedState> + Send + Sync>;
+
+/// Turns what a peer's `AgreedState` writes into the contents of a snapshot, and perhaps a synced store.
+pub type StateReceiver =
+    Arc<dyn Fn(&mut dyn Read, &mut dyn Write) -> io::Result<Option<AttachedStore>> + Send + Sync>;
 
 /// Performs `Action::RecordDigests`, and returns after the sync. An error stops the node.
 pub type DigestWriter = Box<dyn Fn(&[AgreedDigest]) -> io::Result<()> + Send>;
@@ -87,7 +92,11 @@ pub trait Application: Send + 'static {
     fn handle_event(&mut self, event: Event) -> Option<StateHash>;
     /// Is called once. The result is used on other threads.
     fn create_state_source(&self) -> StateSource {
-        Box::new(|| None)
+        Box::new(|_| None)
+    }
+    /// Is called once. The result runs on a thread of its own for each transfer.
+    fn create_state_receiver(&self) -> StateReceiver {
+        Arc::new(|input, output| io::copy(input, output).map(|_| None))
     }
     /// Is called once. The result runs on its own thread, so that it syncs beside the log.
     fn create_digest_writer(&self) -> DigestWriter {
@@ -113,6 +122,8 @@ pub struct Replication {
     inputs: InputSender,
     status: Arc<Mutex<Status>>,
     snapshots: SnapshotStore,
+    /// Counts the calls of `Application::restore_snapshot` that have returned.
+    restore_count: Arc<AtomicU64>,
     versions: Arc<Versions>,
     threads: Arc<Mutex<Vec<JoinHandle<()>>>>,
 }
@@ -126,8 +137,7 @@ impl Replication {
         let (sender, input_receiver) = mpsc::channel();
         let inputs =
             InputSender { sender, queued_message_count: Arc::default(), reads: Arc::default() };
-        let (transport, runtimes) =
-            start_transport(&config, &storage, &inputs, application.create_state_source())?;
+        let (transport, runtimes) = start_transport(&config, &storage, &inputs, &application)?;
         let (writes, write_receiver) = mpsc::channel();
         let (digest_writes, digest_receiver) = mpsc::channel();
         let (loads, load_receiver) = mpsc::channel();
@@ -137,6 +147,7 @@ impl Replication {
             inputs,
             status: Arc::default(),
             snapshots: storage.snapshots.clone(),
+            restore_count: Arc::default(),
             versions: transport.versions.clone(),
             threads: Arc::default(),
         };
@@ -154,6 +165,7 @@ impl Replication {
             waiting_reads: Default::default(),
             restart_points: Default::default(),
             restores: Default::default(),
+            restore_count: 0,
         };
         let log_reader = storage.reader.clone();
         replication.spawn_thread("log-reader", move |inputs| {
@@ -165,8 +177,9 @@ impl Replication {
                 write_digests(&digests).map(|()| inputs.send(Input::DigestsRecorded))
             })
         })?;
+        let restore_count = replication.restore_count.clone();
         replication.spawn_thread("delivery", move |inputs| {
-            run_delivery(application, &delivery_receiver, inputs);
+            run_delivery(application, &delivery_receiver, &restore_count, inputs);
             Ok(())
         })?;
         let writer = replication.spawn_thread("log-writer", move |inputs| {
@@ -257,9 +270,10 @@ impl Replication {
         self.snapshots.write(position, write_state)
     }
 
-    /// Restarts and lagging peers use `snapshot` from now on, unless a newer one is in use.
+    /// Restarts use `snapshot` from now on, unless a newer one is in use or a restore is on its way.
     pub fn set_restart_point(&self, snapshot: WrittenSnapshot) {
-        self.inputs.send(Input::SetRestartPoint(snapshot));
+        self.inputs
+            .send(Input::SetRestartPoint(snapshot, self.restore_count.load(Ordering::Acquire)));
     }
 
     /// Returns once the connections are closed and the data directory is unlocked.
@@ -299,7 +313,7 @@ fn start_transport(
     config: &ReplicationConfig,
     storage: &Storage,
     inputs: &InputSender,
-    state_source: StateSource,
+    application: &impl Application,
 ) -> io::Result<(Arc<Transport>, [OwnedRuntime; 2])> {
     let (control_handle, control_runtime) = start_runtime("peer-control", 1)?;
     control_handle.spawn(async { leasehold_os::mark_interactive() });
@@ -330,7 +344,9 @@ fn start_transport(
         snapshots: storage.snapshots.clone(),
         partial_fetch: Mutex::default(),
         bulk_runtime: bulk_handle,
-        state_source,
+        outgoing_streams: Mutex::default(),
+        state_source: application.create_state_source(),
+        state_receiver: application.create_state_receiver(),
         routes: Mutex::default(),
     });
     transport.spawn_tasks(&control_handle, listener);

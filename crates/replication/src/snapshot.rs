@@ -1,17 +1,17 @@
 //! Snapshot files: a header, then checksummed chunks of the application's bytes, then an empty one.
+//!
+//! The application keeps the bulk of its state in a store, a directory that those bytes name.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use leasehold_consensus::{LogPosition, SnapshotMetadata};
 use leasehold_protocol::ChainId;
 
 use crate::files::{
-    HEADER_BYTES, PathContext, close_in_background, compute_checksum, describe_corruption,
-    encode_header, get_array, read_header, read_if_complete, sync_directory,
+    PathContext, close_in_background, compute_checksum, describe_corruption, encode_header,
+    get_array, read_header, read_if_complete, sync_directory,
 };
 
 const SNAPSHOT_MAGIC: [u8; 8] = *b"LSHD-SNP";
@@ -21,13 +21,13 @@ const CHUNKS_PER_SYNC: u32 = 16;
 /// A chunk's length and checksum.
 const CHUNK_HEADER_BYTES: usize = 8;
 const PENDING_EXTENSION: &str = "pending";
+/// Begins the name of each store in the data directory. The stores enter the quarantine with the snapshot.
+pub const STORE_PREFIX: &str = "store-";
 
 #[derive(Clone)]
 pub(crate) struct SnapshotStore {
     directory: PathBuf,
     chain_id: ChainId,
-    /// This process has opened or installed the restart point, so its absence is a loss.
-    has_restart_point: Arc<AtomicBool>,
 }
 
 impl SnapshotStore {
@@ -39,7 +39,7 @@ impl SnapshotStore {
                 fs::remove_file(&path).with_path(&path)?;
             }
         }
-        Ok(Self { directory: directory.to_owned(), chain_id, has_restart_point: Arc::default() })
+        Ok(Self { directory: directory.to_owned(), chain_id })
     }
 
     pub(crate) fn get_restart_path(&self) -> PathBuf {
@@ -47,21 +47,10 @@ impl SnapshotStore {
     }
 
     pub(crate) fn open_restart_point(&self) -> io::Result<Option<SnapshotReader>> {
-        let is_expected = self.has_restart_point.load(Ordering::Acquire);
         match self.open_file(&self.get_restart_path()) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            Err(error) if is_expected => Err(describe_corruption(error)),
-            Err(_) => Ok(None),
-            Ok(reader) => {
-                self.has_restart_point.store(true, Ordering::Release);
-                Ok(Some(reader))
-            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
         }
-    }
-
-    /// Follows the move of the restart point to the quarantine.
-    pub(crate) fn forget_restart_point(&self) {
-        self.has_restart_point.store(false, Ordering::Release);
     }
 
     pub(crate) fn open_file(&self, path: &Path) -> io::Result<SnapshotReader> {
@@ -82,49 +71,19 @@ impl SnapshotStore {
         position: LogPosition,
         write_contents: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<WrittenSnapshot> {
-        let mut pending = self.create_file(position)?;
-        write_contents(&mut pending.writer).with_path(&pending.snapshot.path)?;
-        pending.finish()
-    }
-
-    pub(crate) fn create_file(&self, position: LogPosition) -> io::Result<PendingSnapshot> {
         let name = format!("snapshot-{:016x}.{PENDING_EXTENSION}", rand::random::<u64>());
         let metadata = SnapshotMetadata { position, byte_count: 0 };
-        let snapshot = WrittenSnapshot { path: self.directory.join(name), metadata };
-        let mut file = File::create_new(&snapshot.path).with_path(&snapshot.path)?;
-        let header = encode_header(SNAPSHOT_MAGIC, self.chain_id, [position.term, position.index]);
-        file.write_all(&header).with_path(&snapshot.path)?;
-        Ok(PendingSnapshot {
-            writer: ChunkWriter { file, chunk: Vec::new(), chunk_count: 0 },
-            snapshot,
-        })
-    }
-
-    pub(crate) fn install(&self, snapshot: WrittenSnapshot) -> io::Result<()> {
-        let path = self.get_restart_path();
-        let replaced_file = File::open(&path).ok();
-        fs::rename(&snapshot.path, &path).with_path(&snapshot.path)?;
-        sync_directory(&self.directory)?;
-        self.has_restart_point.store(true, Ordering::Release);
-        close_in_background(replaced_file);
-        Ok(())
-    }
-}
-
-/// A snapshot that is being written. Dropping it deletes the file.
-pub(crate) struct PendingSnapshot {
-    writer: ChunkWriter,
-    snapshot: WrittenSnapshot,
-}
-
-impl PendingSnapshot {
-    pub(crate) fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.writer.write_all(bytes).with_path(&self.snapshot.path)
-    }
-
-    pub(crate) fn finish(self) -> io::Result<WrittenSnapshot> {
-        let Self { mut writer, mut snapshot } = self;
-        let mut write_end = || {
+        let mut snapshot =
+            WrittenSnapshot { path: self.directory.join(name), metadata, handle_decision: None };
+        let write_file = || {
+            let mut file = File::create_new(&snapshot.path)?;
+            file.write_all(&encode_header(
+                SNAPSHOT_MAGIC,
+                self.chain_id,
+                [position.term, position.index],
+            ))?;
+            let mut writer = ChunkWriter { file, chunk: Vec::new(), chunk_count: 0 };
+            write_contents(&mut writer)?;
             if !writer.chunk.is_empty() {
                 writer.write_chunk()?;
             }
@@ -132,16 +91,50 @@ impl PendingSnapshot {
             writer.file.sync_data()?;
             Ok(writer.file.metadata()?.len())
         };
-        snapshot.metadata.byte_count = write_end().with_path(&snapshot.path)?;
+        snapshot.metadata.byte_count = write_file().with_path(&snapshot.path)?;
         Ok(snapshot)
+    }
+
+    pub(crate) fn install(&self, mut snapshot: WrittenSnapshot) -> io::Result<()> {
+        // After an error, either file may be the restart point.
+        let handle_decision = snapshot.handle_decision.take();
+        let path = self.get_restart_path();
+        let replaced_file = File::open(&path).ok();
+        fs::rename(&snapshot.path, &path).with_path(&snapshot.path)?;
+        sync_directory(&self.directory)?;
+        close_in_background(replaced_file);
+        handle_decision.into_iter().for_each(|handle_decision| handle_decision(true));
+        Ok(())
     }
 }
 
+/// Gets true once a snapshot is durable as the restart point, and false if it is not used. It is not
+/// called if the node stops first. It must not block.
+pub type DecisionHandler = Box<dyn FnOnce(bool) + Send>;
+
+/// The store that a snapshot names.
+pub struct AttachedStore {
+    pub byte_count: u64,
+    pub handle_decision: DecisionHandler,
+}
+
 /// A complete, synced snapshot that is not the restart point yet. Dropping it deletes the file.
-#[derive(Debug)]
 pub struct WrittenSnapshot {
     pub(crate) path: PathBuf,
     pub(crate) metadata: SnapshotMetadata,
+    handle_decision: Option<DecisionHandler>,
+}
+
+impl WrittenSnapshot {
+    pub fn attach_store(mut self, store: AttachedStore) -> Self {
+        self.metadata.byte_count += store.byte_count;
+        self.handle_decision = Some(store.handle_decision);
+        self
+    }
+
+    pub(crate) fn decline(mut self) {
+        self.handle_decision.take().into_iter().for_each(|handle_decision| handle_decision(false));
+    }
 }
 
 impl Drop for WrittenSnapshot {
@@ -215,21 +208,6 @@ impl SnapshotReader {
 
     pub(crate) fn get_metadata(&self) -> SnapshotMetadata {
         self.metadata
-    }
-
-    /// Must precede all reads. Only the last chunk is shorter than `CHUNK_BYTES`.
-    pub(crate) fn skip_chunks(&mut self, chunk_count: u32) -> io::Result<()> {
-        let Some(last_number) = chunk_count.checked_sub(1) else { return Ok(()) };
-        let stride = (CHUNK_HEADER_BYTES + CHUNK_BYTES) as u64;
-        let offset = HEADER_BYTES as u64 + u64::from(last_number) * stride;
-        if offset >= self.metadata.byte_count {
-            return Err(io::Error::other(format!("the snapshot has no chunk {last_number}")));
-        }
-        self.file.seek(SeekFrom::Start(offset)).with_path(&self.path)?;
-        self.chunk_count = last_number;
-        let byte_count = self.fill_buf()?.len();
-        self.consume(byte_count);
-        Ok(())
     }
 
     fn read_chunk(&mut self) -> io::Result<()> {

@@ -1,119 +1,105 @@
-//! Copies a peer's snapshot over a connection of its own. The receiver sends the `Cursor` of its
+//! Copies a peer's state over a connection of its own. The receiver sends the `Cursor` of its
 //! interrupted transfer, if any. The sender answers with the `Cursor` at which it starts, a frame
 //! per chunk, and an empty frame. Both sides run on blocking threads of the bulk runtime.
 
-use std::io::{self, BufRead, Write};
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use leasehold_consensus::{SnapshotKind, SnapshotMetadata};
+use leasehold_consensus::{LogPosition, SnapshotKind};
 use leasehold_net::{compute_frame_extension, write_frame};
 use leasehold_protocol::NodeIndex;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::AgreedState;
-use crate::files::{is_corruption, lock};
+use crate::files::lock;
 use crate::raft_thread::Input;
-use crate::snapshot::{CHUNK_BYTES, PendingSnapshot, SnapshotReader, WrittenSnapshot};
+use crate::snapshot::{CHUNK_BYTES, SnapshotReader, WrittenSnapshot};
+use crate::snapshot_stream::{IncomingStream, OutgoingStream};
 use crate::transport::{Connection, Lane, Transport, read_frame};
 
 /// A frame's write may take this long, plus a chunk's time at the minimum rate. The socket hides
 /// the progress of megabytes, and the receiver is the one that detects silence and starts again.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An interrupted transfer can continue for this long. Until then it keeps its state's files.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
-    /// Identifies the sender's file. An agreed state has none, and so no `byte_count`.
-    metadata: SnapshotMetadata,
+    /// Two streams of one state can differ in their bytes.
+    stream_id: u64,
+    position: LogPosition,
     /// The number of chunks before the next one.
-    chunk_count: u32,
+    chunk_count: u64,
 }
 
-/// What has arrived of a peer's snapshot.
+/// What has arrived of a peer's state.
 pub(crate) struct PartialFetch {
     from: NodeIndex,
     cursor: Cursor,
-    file: PendingSnapshot,
-}
-
-/// Sends the bytes of each write as one frame.
-struct FrameWriter<'a> {
-    runtime: &'a Handle,
-    connection: Connection,
-}
-
-impl FrameWriter<'_> {
-    fn send_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        let write = write_frame(&mut self.connection.writer, frame);
-        let duration = WRITE_TIMEOUT + compute_frame_extension(CHUNK_BYTES);
-        self.runtime.block_on(async { timeout(duration, write).await? })
-    }
-}
-
-impl Write for FrameWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
-        // An empty frame would end the snapshot.
-        if !chunk.is_empty() {
-            self.send_frame(chunk)?;
-        }
-        Ok(chunk.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
+    stream: IncomingStream,
 }
 
 impl Transport {
     pub(crate) fn send_snapshot(
         &self,
         mut connection: Connection,
+        to: NodeIndex,
         kind: SnapshotKind,
     ) -> io::Result<()> {
-        let request = self.bulk_runtime.block_on(read_frame(&mut connection.reader, || {}))?;
-        let requested = decode_value(&request).map_err(io::Error::other)?;
-        let mut output = FrameWriter { runtime: &self.bulk_runtime, connection };
-        match kind {
-            SnapshotKind::RestartPoint => self.send_restart_point(&mut output, requested)?,
-            SnapshotKind::AgreedState => {
-                let AgreedState { position, write_state } = (self.state_source)()
-                    .ok_or_else(|| io::Error::other("this node has no agreed state"))?;
-                let metadata = SnapshotMetadata { position, byte_count: 0 };
-                output.send_frame(&encode_value(&Cursor { metadata, chunk_count: 0 }))?;
-                write_state(&mut output)?;
+        let runtime = &self.bulk_runtime;
+        let request = runtime.block_on(read_frame(&mut connection.reader, || {}))?;
+        let (stream, first_number) =
+            self.open_stream(to, kind, decode_value(&request).map_err(io::Error::other)?)?;
+        let mut send_frame = |frame: &[u8]| {
+            let write = write_frame(&mut connection.writer, frame);
+            let duration = WRITE_TIMEOUT + compute_frame_extension(CHUNK_BYTES);
+            runtime.block_on(async { timeout(duration, write).await? })
+        };
+        let mut send_frames = || {
+            let (stream_id, position) = (stream.id, stream.position);
+            send_frame(&encode_value(&Cursor { stream_id, position, chunk_count: first_number }))?;
+            for number in first_number.. {
+                let chunk = stream.read_chunk(number)?;
+                send_frame(&chunk)?;
+                if chunk.is_empty() {
+                    break;
+                }
             }
-        }
-        output.send_frame(&[])
+            Ok(())
+        };
+        // Even after a success the last frames may be lost.
+        let result = send_frames();
+        runtime.spawn(async move {
+            sleep(RESUME_TIMEOUT).await;
+            drop(stream);
+        });
+        result
     }
 
-    fn send_restart_point(
+    /// Also returns the number of the first chunk to send.
+    fn open_stream(
         &self,
-        output: &mut FrameWriter,
+        to: NodeIndex,
+        kind: SnapshotKind,
         requested: Option<Cursor>,
-    ) -> io::Result<()> {
-        // A node whose own restart point is corrupt stops, so that another one leads.
-        let report_failure = |error: io::Error| {
-            if is_corruption(&error) {
-                self.inputs.send(Input::Failure(io::Error::new(error.kind(), error.to_string())));
+    ) -> io::Result<(Arc<OutgoingStream>, u64)> {
+        let previous = lock(&self.outgoing_streams).get(&to).and_then(Weak::upgrade);
+        match (previous, requested) {
+            (Some(stream), Some(cursor))
+                if stream.id == cursor.stream_id && stream.can_resume(cursor.chunk_count) =>
+            {
+                return Ok((stream, cursor.chunk_count));
             }
-            error
-        };
-        let mut snapshot = (self.snapshots.open_restart_point().map_err(report_failure)?)
-            .ok_or_else(|| io::Error::other("this node has no snapshot"))?;
-        let metadata = snapshot.get_metadata();
-        let cursor = (requested.filter(|cursor| cursor.metadata == metadata))
-            .unwrap_or(Cursor { metadata, chunk_count: 0 });
-        snapshot.skip_chunks(cursor.chunk_count).map_err(report_failure)?;
-        output.send_frame(&encode_value(&cursor))?;
-        while let chunk @ [_, ..] = snapshot.fill_buf().map_err(report_failure)? {
-            let byte_count = output.write(chunk)?;
-            snapshot.consume(byte_count);
+            (Some(stream), _) => stream.close(),
+            (None, _) => {}
         }
-        Ok(())
+        let state = (self.state_source)(kind)
+            .ok_or_else(|| io::Error::other("this node has no state to send"))?;
+        let stream = Arc::new(OutgoingStream::start(state)?);
+        lock(&self.outgoing_streams).insert(to, Arc::downgrade(&stream));
+        Ok((stream, 0))
     }
 
     pub(crate) fn spawn_snapshot_fetch(self: &Arc<Self>, from: NodeIndex, kind: SnapshotKind) {
@@ -146,29 +132,32 @@ impl Transport {
             || runtime.block_on(read_frame(&mut connection.reader, &mut report_progress));
         let cursor: Cursor = decode_value(&receive_frame()?).map_err(io::Error::other)?;
         let previous = lock(&self.partial_fetch).take();
-        let mut partial = match previous.filter(|it| (it.from, it.cursor) == (from, cursor)) {
+        let mut partial = match previous
+            .filter(|partial| (partial.from, partial.cursor) == (from, cursor))
+        {
             Some(partial) => partial,
             None if cursor.chunk_count > 0 => {
                 return Err(io::Error::other("the snapshot's first chunks have been discarded"));
             }
             None => {
-                let file = self.snapshots.create_file(cursor.metadata.position)?;
-                PartialFetch { from, cursor, file }
+                let (snapshots, receiver) = (self.snapshots.clone(), self.state_receiver.clone());
+                let stream = IncomingStream::start(snapshots, cursor.position, receiver)?;
+                PartialFetch { from, cursor, stream }
             }
         };
         loop {
             match receive_frame() {
-                Ok(chunk) if chunk.is_empty() => break,
-                Ok(chunk) => partial.file.append_bytes(&chunk)?,
+                Ok(chunk) if partial.stream.append_chunk(chunk.clone()) => {
+                    partial.cursor.chunk_count += 1
+                }
+                Ok(_) => break,
                 Err(error) => {
-                    *lock(&self.partial_fetch) =
-                        Some(partial).filter(|_| cursor.metadata.byte_count > 0);
+                    *lock(&self.partial_fetch) = Some(partial);
                     return Err(error);
                 }
             }
-            partial.cursor.chunk_count += 1;
         }
-        let snapshot = partial.file.finish()?;
+        let snapshot = partial.stream.finish()?;
         let reader = self.snapshots.open_file(&snapshot.path)?;
         Ok((snapshot, reader))
     }

@@ -145,6 +145,12 @@ impl Storage {
             || is_log_discarded
     }
 
+    /// Adds the size of the store that the restart point names. The log is retained for a peer's
+    /// transfer in proportion to it.
+    pub fn add_store_bytes(&mut self, byte_count: u64) {
+        self.restart_point.byte_count += byte_count;
+    }
+
     /// Yields the entries after the restart point, committed or not.
     pub fn read_entries(&self) -> impl Iterator<Item = io::Result<Entry>> {
         (self.restart_point.position.index + 1..)

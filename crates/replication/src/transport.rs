@@ -4,10 +4,10 @@
 //! voters, which answer on them, so voters need no list of replicas. A message without a
 //! connection, or beyond a full queue, is dropped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,14 +21,15 @@ use tokio::io::{AsyncRead, ReadHalf, WriteHalf};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
-use crate::StateSource;
 use crate::files::lock;
 use crate::handshake::{Hello, Mismatch};
 use crate::raft_thread::{Input, InputSender};
 use crate::send_queue::{Queue, create_queue};
 use crate::snapshot::SnapshotStore;
+use crate::snapshot_stream::OutgoingStream;
 use crate::snapshot_transfer::PartialFetch;
 use crate::versions::Versions;
+use crate::{StateReceiver, StateSource};
 
 const MAX_HELLO_BYTES: usize = 256;
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -97,10 +98,13 @@ pub(crate) struct Transport {
     pub(crate) connector: Connector,
     pub(crate) inputs: InputSender,
     pub(crate) snapshots: SnapshotStore,
-    /// The interrupted transfer of a restart point, until the next fetch or restart point.
+    /// The interrupted transfer, until the next fetch or restart point.
     pub(crate) partial_fetch: Mutex<Option<PartialFetch>>,
     pub(crate) bulk_runtime: Handle,
+    /// The latest state that each peer has requested, while its transfer can continue.
+    pub(crate) outgoing_streams: Mutex<BTreeMap<NodeIndex, Weak<OutgoingStream>>>,
     pub(crate) state_source: StateSource,
+    pub(crate) state_receiver: StateReceiver,
     pub(crate) routes: Mutex<Routes<(NodeIndex, Lane), Queue>>,
 }
 
@@ -219,7 +223,9 @@ impl Transport {
             (lane == Lane::Control).then(|| self.versions.announce_peer(node, peer.versions));
         if let Lane::Snapshot(kind) = lane {
             let runtime = self.bulk_runtime.clone();
-            return runtime.spawn_blocking(move || self.send_snapshot(connection, kind)).await?;
+            return runtime
+                .spawn_blocking(move || self.send_snapshot(connection, node, kind))
+                .await?;
         }
         let is_replica = usize::from(node) >= VOTER_COUNT;
         let runtime =

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use leasehold_consensus::{Event, LogPosition, Role, Term};
 use leasehold_protocol::{ChainId, StateHash};
-use leasehold_replication::{Application, Replication, ReplicationConfig, SnapshotReader, Storage};
+use leasehold_replication::{
+    AgreedState, Application, Replication, ReplicationConfig, SnapshotReader, StateSource, Storage,
+};
 
 /// The state is the first byte of every entry that has one.
 #[derive(Default)]
@@ -45,6 +47,18 @@ impl Application for SharedState {
             _ => {}
         }
         Some(StateHash([0; 16]))
+    }
+
+    fn create_state_source(&self) -> StateSource {
+        let state = self.clone();
+        Box::new(move |_| {
+            let state = state.0.lock().unwrap();
+            let (position, contents) = (state.committed_position, state.committed.clone());
+            Some(AgreedState {
+                position,
+                write_state: Box::new(move |output| output.write_all(&contents)),
+            })
+        })
     }
 
     fn restore_snapshot(&mut self, mut snapshot: SnapshotReader) -> io::Result<()> {

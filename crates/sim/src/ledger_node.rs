@@ -1,11 +1,10 @@
 //! A ledger process: the real consensus, sequencer and sessions, on a simulated disk.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use leasehold_consensus::{
     Action, AgreedDigest, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk,
-    Message, ReadId, SnapshotKind, SnapshotMetadata,
+    Message, ReadId, SnapshotKind,
 };
 use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
@@ -17,40 +16,34 @@ use crate::cluster::ProcessIndex;
 use crate::context::{Context, Input};
 use crate::network::{ConnectionId, Payload, Side};
 use crate::replica_connections::ReplicaConnections;
+use crate::restart_point::{SnapshotFile, StoreFiles, Transfer};
 
 /// The drivers give up on a read index after this long.
 const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
-#[derive(Clone)]
-pub struct SnapshotFile {
-    position: LogPosition,
-    contents: Arc<[u8]>,
-}
-
-impl SnapshotFile {
-    fn write_state(position: LogPosition, state: &State) -> Self {
-        let mut contents = Vec::new();
-        state.write_snapshot(&mut contents).expect("a vector accepts every write");
-        Self { position, contents: contents.into() }
-    }
-
-    fn get_metadata(&self) -> SnapshotMetadata {
-        SnapshotMetadata { position: self.position, byte_count: self.contents.len() as u64 }
-    }
-
-    fn read_state(&self) -> State {
-        State::read_snapshot(&self.contents[..]).expect("a written snapshot can be read")
-    }
-}
-
 /// What survives a crash.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Disk {
     pub log: MemoryDisk,
-    pub snapshot: Option<SnapshotFile>,
+    snapshot: Option<SnapshotFile>,
     digests: Vec<AgreedDigest>,
     liveness_record: Vec<u8>,
 }
+
+impl Clone for Disk {
+    fn clone(&self) -> Self {
+        let snapshot = self.snapshot.as_ref().map(SnapshotFile::copy_with_store);
+        Self {
+            log: self.log.clone(),
+            snapshot,
+            digests: self.digests.clone(),
+            liveness_record: self.liveness_record.clone(),
+        }
+    }
+}
+
+/// A snapshot that is not the restart point yet. One that this node has written has the state to merge.
+pub struct PendingSnapshot(SnapshotFile, Option<Box<State>>);
 
 pub enum NodeTask {
     /// This many of the unsynced writes are now synced.
@@ -59,7 +52,8 @@ pub enum NodeTask {
     RecordLiveness(Vec<u8>),
     Load(LogIndex, LogIndex),
     Deliver,
-    WriteSnapshot(SnapshotFile),
+    WriteSnapshot(PendingSnapshot),
+    Merge,
     FetchSnapshot(ProcessIndex, SnapshotKind),
 }
 
@@ -83,8 +77,14 @@ pub struct LedgerNode {
     pub disk: Disk,
     sessions: BTreeMap<ConnectionId, Session>,
     unsynced_writes: VecDeque<LogWrite>,
-    /// Snapshots that are not the restart point yet.
-    snapshots: BTreeMap<LogPosition, SnapshotFile>,
+    /// That of the sequencer's state.
+    store: StoreFiles,
+    written_snapshot: Option<PendingSnapshot>,
+    /// For the unsynced writes with a restart point, and for the undispatched restores, in order.
+    restart_points: VecDeque<PendingSnapshot>,
+    restores: VecDeque<SnapshotFile>,
+    /// That of the restart point, until it is merged.
+    unmerged_state: Option<Box<State>>,
     /// The application runs behind consensus, as it does on its own thread.
     deliveries: VecDeque<Delivery>,
     waiting_reads: VecDeque<WaitingRead>,
@@ -105,19 +105,29 @@ impl LedgerNode {
             recorded_digests: disk.digests.clone(),
             ..Config::new(node, incarnation)
         };
-        let (position, state) = match &disk.snapshot {
+        let (position, (state, store)) = match &disk.snapshot {
             Some(snapshot) => {
-                context.increment_counter("ledger.restart_from_snapshot");
-                (snapshot.position, snapshot.read_state())
+                let state = snapshot.read_state();
+                let is_merged = snapshot.get_store_height() == state.get_height();
+                context.increment_counter(if is_merged {
+                    "ledger.restart_after_merge"
+                } else {
+                    "ledger.restart_before_merge"
+                });
+                (snapshot.position, (state, snapshot.store.clone()))
             }
-            None => (LogPosition::default(), context.checker.get_state_at(Height(0)).clone()),
+            None => (
+                LogPosition::default(),
+                StoreFiles::load_genesis(context.checker.get_state_at(Height(0))),
+            ),
         };
+        let unmerged_state = disk.snapshot.is_some().then(|| Box::new(state.to_records_only()));
         context.checker.record_start(process, position);
         let mut sequencer = Sequencer::new(&format!("ledger-{process}"), node, position, state);
         sequencer.restrict_versions(context.draw_release(process));
         sequencer.expect_digests(&disk.digests);
         sequencer.get_view().liveness.lock_monitor().restore_record(now, &disk.liveness_record);
-        Self {
+        let node = Self {
             process,
             incarnation,
             consensus: Consensus::new(config, &disk.log.get_stored_state(), now),
@@ -125,13 +135,19 @@ impl LedgerNode {
             disk,
             sessions: BTreeMap::new(),
             unsynced_writes: VecDeque::new(),
-            snapshots: BTreeMap::new(),
+            store,
+            written_snapshot: None,
+            restart_points: VecDeque::new(),
+            restores: VecDeque::new(),
+            unmerged_state,
             deliveries: VecDeque::new(),
             waiting_reads: VecDeque::new(),
             runnable_sessions: Vec::new(),
             injected_count: 0,
             replica_connections: ReplicaConnections::default(),
-        }
+        };
+        node.schedule_merge(context);
+        node
     }
 
     /// The next block that this node builds or executes finds `value` at `key`.
@@ -144,17 +160,13 @@ impl LedgerNode {
         self.injected_count > 0 || self.sequencer.get_view().agreement == Agreement::Diverged
     }
 
-    pub fn find_snapshot(&self, kind: SnapshotKind) -> Option<SnapshotFile> {
-        match kind {
-            SnapshotKind::RestartPoint => self.disk.snapshot.clone(),
-            SnapshotKind::AgreedState => {
-                let (position, state) = self.sequencer.get_view().find_agreed_state()?;
-                Some(SnapshotFile::write_state(position, &state))
-            }
-        }
+    pub fn start_transfer(&self, kind: SnapshotKind) -> Option<Transfer> {
+        let (position, state) = self.sequencer.get_view().find_transfer_state(kind)?;
+        Some(Transfer::new(position, state))
     }
 
-    /// Keeps a random prefix of the unsynced writes, the last of them perhaps in part.
+    /// Keeps a random prefix of the unsynced writes, the last of them perhaps in part. The store
+    /// has all of a batch in progress, or none of it.
     pub fn crash(mut self, context: &mut Context) -> Disk {
         let kept_count = context.rng.random_range(0..=self.unsynced_writes.len());
         self.store_writes(context, kept_count);
@@ -163,25 +175,44 @@ impl LedgerNode {
             if context.rng.random() {
                 context.increment_counter("ledger.torn_write");
                 let entry_count = context.rng.random_range(0..=write.entries.len());
-                self.store_snapshot(&write);
+                self.store_snapshot(context, &write);
                 self.disk.log.apply_torn_write(&write, entry_count);
                 context.checker.record_stored(self.process, &write.entries[..entry_count]);
             }
+        }
+        if self.unmerged_state.is_some() && context.rng.random() {
+            self.merge_changes();
         }
         self.disk
     }
 
     fn store_writes(&mut self, context: &mut Context, count: usize) {
         for write in self.unsynced_writes.drain(..count).collect::<Vec<_>>() {
-            self.store_snapshot(&write);
+            self.store_snapshot(context, &write);
             self.disk.log.apply_write(&write);
             context.checker.record_stored(self.process, &write.entries);
         }
     }
 
-    fn store_snapshot(&mut self, write: &LogWrite) {
-        if let Some(position) = write.restart_point {
-            self.disk.snapshot = Some(self.snapshots[&position].clone());
+    fn store_snapshot(&mut self, context: &mut Context, write: &LogWrite) {
+        if write.restart_point.is_some() {
+            let PendingSnapshot(file, state) =
+                self.restart_points.pop_front().expect("the write has a file");
+            assert_eq!(write.restart_point, Some(file.position));
+            (self.disk.snapshot, self.unmerged_state) = (Some(file), state);
+            self.schedule_merge(context);
+        }
+    }
+
+    fn schedule_merge(&self, context: &mut Context) {
+        if self.unmerged_state.is_some() {
+            self.schedule_task(context, 0..10_000_000, NodeTask::Merge);
+        }
+    }
+
+    fn merge_changes(&mut self) {
+        if let Some(state) = self.unmerged_state.take() {
+            state.merge_changes().expect("the store is in memory");
         }
     }
 
@@ -266,13 +297,13 @@ impl LedgerNode {
         }
     }
 
-    /// `get_peer_snapshot` calls `find_snapshot` of a peer that is running.
+    /// `start_peer_transfer` calls `start_transfer` of a peer that is running.
     pub fn handle_task(
         &mut self,
         context: &mut Context,
         now: Time,
         (incarnation, task): (u64, NodeTask),
-        get_peer_snapshot: impl FnOnce(ProcessIndex, SnapshotKind) -> Option<SnapshotFile>,
+        start_peer_transfer: impl FnOnce(ProcessIndex, SnapshotKind) -> Option<Transfer>,
     ) {
         if incarnation != self.incarnation {
             return;
@@ -299,16 +330,22 @@ impl LedgerNode {
                 }
             }
             NodeTask::WriteSnapshot(snapshot) => {
-                let position = snapshot.position;
-                self.snapshots.insert(position, snapshot);
-                self.sequencer.handle_snapshot_written(position);
+                if self.sequencer.handle_snapshot_written(snapshot.0.position) {
+                    self.written_snapshot = Some(snapshot);
+                }
             }
+            NodeTask::Merge => self.merge_changes(),
             NodeTask::FetchSnapshot(peer, kind) => {
                 let is_connected = context.network.are_connected(self.process, peer);
-                let snapshot = get_peer_snapshot(peer, kind).filter(|_| is_connected);
-                let metadata = snapshot.as_ref().map(SnapshotFile::get_metadata);
-                self.snapshots.extend(snapshot.map(|snapshot| (snapshot.position, snapshot)));
-                if !self.consensus.handle_snapshot_fetched(metadata) {
+                let transfer = start_peer_transfer(peer, kind).filter(|_| is_connected);
+                let snapshot = transfer.as_ref().map(Transfer::receive_state);
+                if self
+                    .consensus
+                    .handle_snapshot_fetched(snapshot.as_ref().map(SnapshotFile::get_metadata))
+                {
+                    self.restores.extend(snapshot.clone());
+                    self.restart_points.extend(snapshot.map(|file| PendingSnapshot(file, None)));
+                } else {
                     context.increment_counter("ledger.snapshot_fetch_unused");
                 }
             }
@@ -323,6 +360,7 @@ impl LedgerNode {
                 self.runnable_sessions.extend(self.sessions.keys());
                 self.flush_outputs(context, now);
                 self.sequencer.handle_restore(snapshot.position, snapshot.read_state());
+                self.store = snapshot.store;
             }
             Delivery::Event(event) => {
                 let is_entry = matches!(event, Event::Appended(_));
@@ -403,13 +441,6 @@ impl LedgerNode {
                     context.checker.check_digest_synced(&view);
                     context.checker.check_view(context.now, &view, &mut context.counters);
                 }
-                // A merge may happen at any time: as on a node, too early, or so late that a block does it.
-                let merged_state = match view.get_height().0 / 64 % 3 {
-                    0 => view.find_oldest_state(),
-                    1 => Some(&view.state).filter(|state| state.get_hash().0[0] < 64),
-                    _ => None,
-                };
-                merged_state.map(State::merge_changes).transpose().expect("the store is in memory");
                 let waiting = self.sessions.iter().filter(|(_, session)| session.needs_view());
                 self.runnable_sessions.extend(waiting.map(|(connection, _)| connection));
             }
@@ -432,7 +463,8 @@ impl LedgerNode {
                 self.consensus.propose(now, term, data);
             }
             Output::WriteSnapshot { position, state } => {
-                let snapshot = SnapshotFile::write_state(position, &state);
+                let snapshot = SnapshotFile::write_state(position, &state, self.store.clone());
+                let snapshot = PendingSnapshot(snapshot, Some(Box::new(state.to_records_only())));
                 self.schedule_task(context, 0..3_000_000, NodeTask::WriteSnapshot(snapshot));
             }
             Output::Diverged => {
@@ -443,8 +475,11 @@ impl LedgerNode {
                 context.write_trace(process, format_args!("Diverged"));
                 self.consensus.handle_divergence(now);
             }
-            Output::SetRestartPoint(position) => {
-                self.consensus.set_restart_point(self.snapshots[&position].get_metadata());
+            Output::SetRestartPoint(_) => {
+                let snapshot = self.written_snapshot.take().expect("the sequencer saw it written");
+                if self.consensus.set_restart_point(snapshot.0.get_metadata()) {
+                    self.restart_points.push_back(snapshot);
+                }
             }
         }
     }
@@ -490,7 +525,8 @@ impl LedgerNode {
             }
             Action::Restore(position) => {
                 context.checker.record_position(self.process, position);
-                self.queue_delivery(context, Delivery::Restore(self.snapshots[&position].clone()));
+                let snapshot = self.restores.pop_front().expect("a restore follows a fetch");
+                self.queue_delivery(context, Delivery::Restore(snapshot));
             }
             Action::Deliver(event) => {
                 context.checker.check_event(self.process, &event);

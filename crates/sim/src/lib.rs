@@ -19,6 +19,7 @@ mod packet_filter;
 mod probes;
 mod program;
 mod replica_connections;
+mod restart_point;
 mod routes;
 mod run;
 mod suite;

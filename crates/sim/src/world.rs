@@ -225,7 +225,7 @@ impl World {
                 };
                 node.handle_task(context, now, (incarnation, task), |peer, kind| {
                     let peer = lower.get(peer).unwrap_or_else(|| &higher[peer - index - 1]);
-                    peer.get_ledger().filter(|_| peer.is_running())?.find_snapshot(kind)
+                    peer.get_ledger().filter(|_| peer.is_running())?.start_transfer(kind)
                 });
             }
             _ => return,

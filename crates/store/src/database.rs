@@ -8,9 +8,11 @@ use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, Snapshot};
 use leasehold_ledger_state::StoreChange;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::errors::{convert_error, create_corruption_error};
+use crate::errors::{convert_error, convert_read_error, create_corruption_error};
 
 const KEYSPACE_NAME: &str = "records";
+/// Of one store. A table has about 64 MB, and a read of a closed one opens it.
+pub const MAX_OPEN_FILES: usize = 900;
 
 pub struct Database {
     pub directory: PathBuf,
@@ -20,9 +22,9 @@ pub struct Database {
 
 /// Without worker threads only `compact_tables` compacts. A worker would take one step for each
 /// batch, however many are due, and would report a failure only to the log.
-fn open_database(directory: &Path, cache_bytes: u64) -> io::Result<fjall::Database> {
+fn open_database(directory: &Path, cache_bytes: u64) -> fjall::Result<fjall::Database> {
     let builder = fjall::Database::builder(directory).cache_size(cache_bytes);
-    builder.worker_threads_unchecked(0).open().map_err(convert_error)
+    builder.max_cached_files(Some(MAX_OPEN_FILES)).worker_threads_unchecked(0).open()
 }
 
 /// A cold lookup then reads one block.
@@ -46,6 +48,8 @@ fn verify_manifests(directory: &Path) -> io::Result<()> {
             let message = format!("{} does not match its checksum", manifest_path.display());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        // A killed process may have renamed `current` without this, and the open deletes old tables.
+        fs::File::open(&path)?.sync_all()?;
     }
     // Without this file fjall would create a database.
     fs::metadata(directory.join("version")).map(drop)
@@ -53,13 +57,13 @@ fn verify_manifests(directory: &Path) -> io::Result<()> {
 
 impl Database {
     pub fn create(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
-        Self::new(directory, open_database(directory, cache_bytes)?)
+        Self::new(directory, open_database(directory, cache_bytes).map_err(convert_error)?)
     }
 
     pub fn open(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
         fs::metadata(directory)?;
-        verify_manifests(directory).map_err(convert_error)?;
-        let database = open_database(directory, cache_bytes)?;
+        verify_manifests(directory).map_err(convert_read_error)?;
+        let database = open_database(directory, cache_bytes).map_err(convert_read_error)?;
         if !database.keyspace_exists(KEYSPACE_NAME) {
             return Err(create_corruption_error("its keyspace is missing"));
         }

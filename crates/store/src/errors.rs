@@ -7,7 +7,8 @@ use std::path::Path;
 use fjall::LsmError;
 
 pub fn create_corruption_error(cause: impl Display) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, format!("it is corrupt: {cause}"))
+    let advice = "at its next start the node copies the data from its peers";
+    io::Error::new(ErrorKind::InvalidData, format!("it is corrupt: {cause}; {advice}"))
 }
 
 /// `error` is from an operation on the files of an existing store.
@@ -24,6 +25,12 @@ pub fn convert_error(error: impl Into<fjall::Error>) -> io::Error {
         fjall::Error::Locked => io::Error::new(ErrorKind::ResourceBusy, "it is already open"),
         error => create_corruption_error(error),
     }
+}
+
+/// Unreadable data counts as corrupt, since each start would fail at it again.
+pub fn convert_read_error(error: impl Into<fjall::Error>) -> io::Error {
+    let error = convert_error(error);
+    if leasehold_os::is_unreadable_data(&error) { create_corruption_error(error) } else { error }
 }
 
 pub fn add_directory(error: io::Error, directory: &Path) -> io::Error {

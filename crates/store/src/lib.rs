@@ -1,4 +1,4 @@
-//! A [`RecordStore`] on disk, in fjall. Nodes do not use it yet: see `journal/record-store.md`.
+//! A [`RecordStore`] on disk, in fjall. See `journal/record-store.md`.
 //!
 //! A batch is written as sorted tables, which one rename adds to the store together with their
 //! height. So nothing passes through fjall's journal, and a crash leaves exactly one height.
@@ -6,6 +6,7 @@
 //! An error of the kind `InvalidData` means that the store is corrupt.
 
 mod database;
+mod directory;
 mod errors;
 
 use std::path::Path;
@@ -17,7 +18,9 @@ use leasehold_ledger_state::{Page, RecordStore, SharedPage, StoreChange};
 use leasehold_protocol::Height;
 
 use self::database::Database;
-use self::errors::{add_directory, convert_error, create_corruption_error};
+pub use self::database::MAX_OPEN_FILES;
+pub use self::directory::StoreDirectory;
+use self::errors::{add_directory, convert_read_error, create_corruption_error};
 
 const FORMAT_VERSION: u8 = 1;
 /// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not
@@ -49,11 +52,11 @@ impl DiskStore {
         height: Height,
         pages: &mut dyn Iterator<Item = io::Result<SharedPage>>,
     ) -> io::Result<Self> {
+        let partial_directory = directory.with_added_extension("partial");
         let mut create_directory = || {
             if directory.try_exists()? {
                 return Err(io::ErrorKind::AlreadyExists.into());
             }
-            let partial_directory = directory.with_added_extension("partial");
             if partial_directory.try_exists()? {
                 fs::remove_dir_all(&partial_directory)?;
             }
@@ -66,7 +69,11 @@ impl DiskStore {
             fs::rename(&partial_directory, directory)?;
             fs::File::open(directory.join(".."))?.sync_all()
         };
-        create_directory().map_err(|error| add_directory(error, directory))?;
+        if let Err(error) = create_directory() {
+            // On a full disk, that is the space that the node's next start needs.
+            _ = fs::remove_dir_all(&partial_directory);
+            return Err(add_directory(error, directory));
+        }
         Self::open(directory, cache_bytes)
     }
 
@@ -75,7 +82,7 @@ impl DiskStore {
         let open_directory = || {
             let database = Database::open(directory, cache_bytes)?;
             let snapshot = database.create_snapshot();
-            let value = snapshot.get(&database.keyspace, HEIGHT_KEY).map_err(convert_error)?;
+            let value = snapshot.get(&database.keyspace, HEIGHT_KEY).map_err(convert_read_error)?;
             let height = decode_height(value.as_deref().unwrap_or_default())?;
             let shared = Arc::new(Shared { database, writable_number: Mutex::new(Some(0)) });
             Ok(Self { snapshot, height, number: 0, shared })
@@ -117,7 +124,7 @@ impl DiskStore {
     }
 
     fn convert_read_error(&self, error: fjall::Error) -> io::Error {
-        add_directory(convert_error(error), &self.shared.database.directory)
+        add_directory(convert_read_error(error), &self.shared.database.directory)
     }
 }
 
@@ -166,6 +173,10 @@ impl RecordStore for DiskStore {
 
     fn is_durable(&self) -> bool {
         true
+    }
+
+    fn find_height(&self) -> Option<Height> {
+        Some(self.height)
     }
 }
 

@@ -13,8 +13,11 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use fixture::*;
-use leasehold_ledger_state::{Page, RecordStore, SharedPage, State, StoreChange};
-use leasehold_store::DiskStore;
+use leasehold_ledger_state::{
+    Page, RecordStore, SharedPage, State, StoreChange, StoreId, is_corrupt_snapshot,
+    receive_transfer,
+};
+use leasehold_store::{DiskStore, StoreDirectory};
 
 type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -353,4 +356,89 @@ fn a_state_on_disk_has_the_hashes_and_the_snapshots_of_one_in_memory() {
     let mut snapshot = Vec::new();
     memory.state.with_record_store(Arc::new(store)).write_snapshot(&mut snapshot).unwrap();
     assert_eq!(State::read_snapshot(&snapshot[..]).unwrap().get_hash(), memory.state.get_hash());
+}
+
+fn write_rows(state: &State, directory: &StoreDirectory) -> Vec<u8> {
+    let mut rows = Vec::new();
+    state.write_rows(directory.get_id(), &mut rows).unwrap();
+    rows
+}
+
+fn read_verified_rows(rows: &[u8], directory: &StoreDirectory) -> io::Result<State> {
+    let state = State::read_rows(rows, |id| {
+        assert_eq!(id, directory.get_id());
+        directory.open_store()
+    })?;
+    state.verify_records(|_| {}).map(|()| state)
+}
+
+/// Writes 100 records, half of which the previous round wrote too, and deletes one of that round.
+fn write_round(state: State, round: usize) -> State {
+    let mut ledger = Ledger::from_state(state);
+    let put_record = |index| (OWNER, create_put(&format!("key/{index}"), &round.to_string()));
+    ledger.submit_all((round * 50 + 1..round * 50 + 100).map(put_record).collect());
+    let deletion =
+        create_write(&[&format!("key/{}", round * 50)], &[Operation::Delete { record: 0 }]);
+    ledger.submit(OWNER, deletion).unwrap();
+    ledger.state
+}
+
+#[test]
+fn rows_restart_from_their_store_before_and_after_their_merge_and_from_no_other() {
+    let (_parent, path) = create_directory();
+    let directory = StoreDirectory::new(StoreId(7), path.clone());
+    let mut state =
+        Ledger::new().state.move_records(&mut |pages| directory.create_store(pages)).unwrap();
+    assert!(!path.exists());
+    let mut files = Vec::new();
+    for round in 0..3 {
+        let written = write_round(state, round);
+        let (rows, hash) = (write_rows(&written, &directory), written.get_hash());
+        drop(written);
+        read_verified_rows(&rows, &directory).unwrap().merge_changes().unwrap();
+        state = read_verified_rows(&rows, &directory).unwrap();
+        assert_eq!(state.get_hash(), hash);
+        state.merge_changes().unwrap();
+        files.push(rows);
+    }
+    drop(state);
+    let is_refused =
+        |rows: &[u8]| is_corrupt_snapshot(&read_verified_rows(rows, &directory).err().unwrap());
+    assert!(is_refused(&files[1]), "the store is ahead");
+    for length in 0..files[2].len() {
+        assert!(
+            State::read_rows(&files[2][..length], |_| panic!("{length} bytes were read")).is_err()
+        );
+    }
+    let store = DiskStore::open(&path, CACHE_BYTES).unwrap();
+    let mut changes = [StoreChange::new(b"key/1", None)].into_iter();
+    drop((store.write_batch(store.get_height(), &mut changes).unwrap(), store));
+    assert!(is_refused(&files[2]), "the store lacks a record");
+    fs::remove_dir_all(&path).unwrap();
+    assert!(is_refused(&files[2]), "the store is missing");
+}
+
+#[test]
+fn a_transfer_creates_a_store_and_its_rows_only_if_it_is_whole() {
+    let state = write_round(write_round(Ledger::with_delegation().0.state, 0), 1);
+    let mut transfer = Vec::new();
+    state.clone().write_transfer(&mut transfer).unwrap();
+    let (parent, path) = create_directory();
+    let directory = StoreDirectory::new(StoreId(7), path);
+    let receive_rows = |transfer: &[u8]| {
+        let mut rows = Vec::new();
+        let create_store = &mut |pages: &mut dyn Iterator<Item = _>| directory.create_store(pages);
+        receive_transfer(transfer, &mut rows, directory.get_id(), create_store).map(|_| rows)
+    };
+    for offset in (0..transfer.len()).step_by(97) {
+        let mut corrupt = transfer.clone();
+        corrupt[offset] ^= 1;
+        assert!(
+            receive_rows(&corrupt).is_err() && receive_rows(&transfer[..offset]).is_err(),
+            "{offset}"
+        );
+        assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
+    }
+    let received = read_verified_rows(&receive_rows(&transfer).unwrap(), &directory).unwrap();
+    assert_eq!(received.get_hash(), state.get_hash());
 }

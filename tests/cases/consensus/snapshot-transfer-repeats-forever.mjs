@@ -15,6 +15,7 @@ import {
 } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { describeTraffic, limitDownlink } from "../support/firewall.mjs";
+import { listTables } from "../support/record-store.mjs";
 
 await runCase(async () => {
   const cluster = await Cluster.create({
@@ -37,10 +38,9 @@ await runCase(async () => {
   })().catch((error) => log(error.message));
   const leader = await cluster.waitForLeader();
   const node = cluster.voters.find((voter) => voter !== leader);
-  await pollUntil(
-    45000,
-    () => fs.statSync(`${leader.data_dir}/snapshot`, { throwIfNoEntry: false })?.size > 60e6,
-  );
+  const countStoreBytes = () =>
+    listTables(leader).reduce((sum, path) => sum + fs.statSync(path).size, 0);
+  await pollUntil(45000, () => countStoreBytes() > 60e6, { retriesErrors: true });
   hasLoad = !isControl;
   await cluster.stopNode(node);
   fs.rmSync(node.data_dir, { recursive: true });

@@ -1,5 +1,5 @@
-// A node that exits because its snapshot is corrupt must set that file aside at its next start.
-// The leader's snapshot loses its last byte, and a voter with an empty disk then needs it.
+// A node whose snapshot is corrupt must exit at most once, and set that file aside at its next start.
+// The leader's snapshot loses its last byte, and a voter with an empty disk then needs the leader's state.
 // `--control` inverts a bit in the middle of the file instead.
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
@@ -50,8 +50,10 @@ await runCase(async () => {
     await restartNode(node);
     log(`after its restart, ${node.name} has ${fs.readdirSync(node.data_dir)}`);
   }
+  await restartNode(node);
+  const isSetAside = fs.existsSync(`${node.data_dir}/damaged`);
   return {
-    hasPassed: exitCount <= 1,
-    message: `${node.name} exited ${exitCount} time(s) for one corrupt snapshot`,
+    hasPassed: exitCount <= 1 && isSetAside,
+    message: `${node.name} exited ${exitCount} time(s) for one corrupt snapshot, which is ${isSetAside ? "" : "not "}set aside`,
   };
 });

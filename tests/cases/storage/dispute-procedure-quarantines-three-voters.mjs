@@ -78,7 +78,8 @@ await runCase(async () => {
   for (const name of VOTERS) if (await isIntact(name)) intact.push(name);
   if (intact.length !== (isControl ? 5 : 2)) throw new Error(`the intact voters are ${intact}`);
   for (const name of VOTERS.filter((name) => !intact.includes(name))) {
-    await runCommand(`cp ${getDataDirectory(intact[0])}/snapshot ${getDataDirectory(name)}/`);
+    await runCommand(`find ${getDataDirectory(intact[0])} -maxdepth 1 \\( -name snapshot -o -name 'store-*' \\) \
+      -exec cp -a {} ${getDataDirectory(name)}/ ';'`);
     await isIntact(name);
   }
   await runCommand(`deployment/manage install ${VOTERS.join(" ")}`);

@@ -1,6 +1,6 @@
 // Faulty memory changes one record on one follower. No transaction touches that record, so the node does not diverge,
-// and its next snapshot has the wrong value under valid checksums. After a restart, the node must set that
-// snapshot aside and copy the state from its peers (OPS-24, OPS-25).
+// and its next snapshot has the wrong value under valid checksums. After a restart, the node must notice
+// that and copy the state from its peers (OPS-24, OPS-25).
 // --replace makes that node the leader and replaces ledger-5 instead, which fetches the snapshot.
 // --control leaves the memory unchanged.
 import { randomBytes } from "node:crypto";
@@ -10,6 +10,7 @@ import {
   connect,
   isControl,
   log,
+  pollUntil,
   runCase,
   sleep,
   waitUntil,
@@ -67,8 +68,12 @@ await runCase(async () => {
   // The simulated systemd restarts nothing, so this repeats the start.
   for (let attempt = 0; attempt < 3; attempt++) {
     await runCommand(`deployment/manage install ${target}`);
-    if ((await printCommand(`deployment/manage wait ${target}`, 8000)).status === 0)
-      return { hasPassed: true, message: `${target} is ready after a restart` };
+    if ((await printCommand(`deployment/manage wait ${target}`, 8000)).status === 0) {
+      const hasBalance = async () => (await readBalance()) === 999_999n;
+      const isRepaired = Boolean(await pollUntil(20_000, hasBalance, { retriesErrors: true }));
+      const message = `${target} is ready after a restart, and ${name} is ${isRepaired ? "" : "not "}repaired`;
+      return { hasPassed: isRepaired, message };
+    }
   }
   const line = await runCommand(`tail -n 1 hosts/${target}.example.net/state/*.log`);
   return { hasPassed: false, message: `${target} exits at each of 3 starts: ${line}` };

@@ -1,6 +1,6 @@
-// Reading the leader's snapshot fails with EIO, which is how a bad sector, or a checksum error
+// Reading the leader's snapshot, or the newest table of its store, fails with EIO, which is how a bad sector, or a checksum error
 // of ZFS or btrfs, appears. A follower's disk is replaced, and it must copy the state from its peers. The
-// leader then restarts, and must recover too. `--delete` removes the file instead. `--control` leaves it intact.
+// leader then restarts, and must recover too. `--delete` removes the snapshot instead. `--control` leaves it intact.
 import fs from "node:fs";
 import {
   Transaction,
@@ -12,6 +12,7 @@ import {
   sleep,
 } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
+import { listTables } from "../support/record-store.mjs";
 
 await runCase(async () => {
   const cluster = await Cluster.create({
@@ -27,7 +28,12 @@ await runCase(async () => {
     `gcc -shared -fPIC -o ${library} ${new URL("unreadable-snapshot.c", import.meta.url).pathname}`,
   );
   cluster.voters.forEach(
-    (node) => (node.environment = { LD_PRELOAD: library, UNREADABLE_FILE: linkPath }),
+    (node) =>
+      (node.environment = {
+        LD_PRELOAD: library,
+        UNREADABLE_FILE: linkPath,
+        UNREADABLE_TABLE: `${linkPath}-table`,
+      }),
   );
   await cluster.startNodes();
   const client = await cluster.connect();
@@ -46,6 +52,7 @@ await runCase(async () => {
     process.argv.includes("--delete")
       ? fs.rmSync(snapshotPath)
       : fs.linkSync(snapshotPath, linkPath);
+  if (!isControl) fs.linkSync(listTables(leader).at(-1), `${linkPath}-table`);
   const follower = cluster.voters.find((node) => node !== leader);
   await cluster.stopNode(follower);
   fs.rmSync(follower.data_dir, { recursive: true });

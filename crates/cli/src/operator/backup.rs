@@ -98,14 +98,14 @@ pub fn save_offline_backup(config: &LedgerConfig, path: &Path) -> Result<()> {
     let mut backup = PendingBackup::create(path)?;
     // Opening the storage can create files, which the node must be able to write at its next start.
     let directory = &config.data_dir;
-    let (position, state) = leasehold_os::run_as_directory_owner(
+    let (position, state, storage) = leasehold_os::run_as_directory_owner(
         directory,
         |error| tracing::warn!(%error, "new files in {} will belong to root", directory.display()),
         || leasehold_ledger::load_last_state(config),
     )?;
     state.write_snapshot(&mut backup.file)?;
     let expected_hash = state.get_hash();
-    drop(state);
+    drop((state, storage));
     let source = format!("{} at term {}, index {}", config.name, position.term, position.index);
     let height = backup.verify_state(expected_hash)?;
     backup.save_file(height, expected_hash, &source)
@@ -185,7 +185,8 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     Ok(())
 }
 
+/// The state has no records.
 fn load_backup(path: &Path) -> Result<State> {
-    let state = File::open(path).and_then(|file| State::read_snapshot(BufReader::new(file)));
+    let state = File::open(path).and_then(|file| State::verify_snapshot(BufReader::new(file)));
     state.with_context(|| format!("cannot read the backup {}", path.display()))
 }

@@ -31,10 +31,10 @@ impl PendingBackup {
         Ok(Self { file, path, directory })
     }
 
-    /// Loads the file, and returns the height of its state.
+    /// Reads the whole file, and returns the height of its state.
     pub fn verify_state(&mut self, expected_hash: StateHash) -> Result<Height> {
         self.file.rewind()?;
-        let state = State::read_snapshot(BufReader::new(&self.file))?;
+        let state = State::verify_snapshot(BufReader::new(&self.file))?;
         let hash = state.get_hash();
         ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
         Ok(state.get_height())

@@ -196,7 +196,7 @@ fn refetches_a_corrupted_log_and_snapshot() {
 /// Inverts a bit of the state hash in the first frame, and computes both of its checksums again.
 fn invert_snapshot_hash(bytes: &mut [u8]) {
     const CHUNK_OFFSET: usize = 48;
-    const PAYLOAD_OFFSET: usize = CHUNK_OFFSET + 20;
+    const PAYLOAD_OFFSET: usize = CHUNK_OFFSET + 28;
     let read_length =
         |offset: usize| u32::from_le_bytes(*bytes[offset..].first_chunk().unwrap()) as usize;
     let chunk_end = CHUNK_OFFSET + read_length(CHUNK_OFFSET - 8);

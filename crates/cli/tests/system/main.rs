@@ -26,6 +26,7 @@ mod private_records;
 mod program_isolation;
 mod programs;
 mod quotas;
+mod record_store;
 mod regions;
 mod slow_links;
 mod stale_messages;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use leasehold_consensus::Event;
+use leasehold_consensus::SnapshotKind;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{Agreement, Block, BlockVersion, Height, Operation, StateHash};
 
@@ -60,7 +61,11 @@ fn divergent_leader_releases_no_result_and_its_followers_continue() {
     leader.agree_on(follower.get_view().state.get_hash());
     assert_eq!([leader.take_kinds(ALICE), leader.take_kinds(BOB)], [["undecided"], ["not_leader"]]);
     let view = leader.get_view();
-    assert!(leader.has_diverged && !view.is_recovered && view.find_agreed_state().is_none());
+    assert!(
+        leader.has_diverged
+            && !view.is_recovered
+            && view.find_transfer_state(SnapshotKind::AgreedState).is_none()
+    );
     assert_eq!((view.agreement, leader.sequencer.get_digest()), (Agreement::Diverged, None));
 }
 
@@ -81,7 +86,8 @@ fn next_block_exposes_a_divergence_and_a_peers_state_repairs_it_with_every_feed(
     }
     assert!(follower.has_diverged);
 
-    let (position, state) = leader.get_view().find_agreed_state().unwrap();
+    let (position, state) =
+        leader.get_view().find_transfer_state(SnapshotKind::AgreedState).unwrap();
     follower.last_position = position;
     follower.sequencer.handle_restore(position, state);
     log[5..].iter().for_each(|block| follower.append_entry(block.clone()));

@@ -103,6 +103,17 @@ fn writes_one_snapshot_at_a_time_when_a_short_log_would_be_slow_to_replay() {
 }
 
 #[test]
+fn writes_a_snapshot_after_a_request_only_once_an_entry_follows_the_loaded_state() {
+    let mut node = Node::start_leading();
+    node.run_block();
+    node.sequencer.request_snapshot();
+    node.deliver_event(Event::Disputed(false));
+    assert_eq!(node.snapshots, []);
+    node.run_block();
+    assert_eq!(node.snapshots, [node.get_view().position]);
+}
+
+#[test]
 fn makes_a_snapshot_the_restart_point_only_when_the_feeds_can_be_replayed() {
     let mut node = Node::start_leading();
     node.run_block();

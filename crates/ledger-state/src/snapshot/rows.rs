@@ -123,7 +123,7 @@ impl State {
     }
 
     /// Reads every record, and fails as a corrupt snapshot does unless they have the digest that the
-    /// state hash covers. Calls `report_progress` with the size of each page.
+    /// state hash covers. A failed read is another error. Calls `report_progress` with the size of each page.
     pub fn verify_records(&self, mut report_progress: impl FnMut(usize)) -> io::Result<()> {
         self.scan_records(|pages| {
             pages.for_each(|page| report_progress(page.count_bytes()));
@@ -135,10 +135,13 @@ impl State {
         &self,
         consume_pages: impl FnOnce(&mut dyn Iterator<Item = SharedPage>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut totals = RecordTotals::from_state(self).to_empty();
+        let (mut totals, mut read_result) = (RecordTotals::from_state(self).to_empty(), Ok(()));
         let add_page =
             |page: &SharedPage| totals.add_pages(page.compute_digest(), std::slice::from_ref(page));
-        consume_pages(&mut self.iterate_record_pages().inspect(add_page))?;
+        let pages = self.maps.records.try_iterate_pages();
+        let pages = pages.map_while(|page| page.map_err(|error| read_result = Err(error)).ok());
+        consume_pages(&mut pages.inspect(add_page))?;
+        read_result?;
         totals.check_equal(RecordTotals::from_state(self))
     }
 }

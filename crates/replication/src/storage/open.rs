@@ -16,7 +16,7 @@ use crate::files::{
     sync_directory,
 };
 use crate::segment::{Record, SEGMENT_MAGIC, SegmentFile, get_segment_path, parse_segment_number};
-use crate::snapshot::{SnapshotReader, SnapshotStore};
+use crate::snapshot::{STORE_PREFIX, SnapshotReader, SnapshotStore};
 
 /// Covers a segment's header and first record, which are synced before anything is appended.
 const NEW_SEGMENT_BYTES: u64 = 2 * HEADER_BYTES as u64;
@@ -72,7 +72,12 @@ impl Storage {
         storage.restart_point =
             snapshot.as_ref().map(SnapshotReader::get_metadata).unwrap_or_default();
         if corrupt_segment.is_some() || storage.starts_after_restart_point() {
-            storage.quarantine_files(storage.list_segment_paths()?, corrupt_segment)?;
+            let is_snapshot_missing = snapshot.is_none() && storage.starts_after_restart_point();
+            let stores = if is_snapshot_missing { storage.list_store_paths()? } else { Vec::new() };
+            storage.quarantine_files(
+                [stores, storage.list_segment_paths()?].concat(),
+                corrupt_segment,
+            )?;
         } else {
             if storage.ends_before_sync_mark() {
                 storage.record_lost_tail()?;
@@ -101,11 +106,10 @@ impl Storage {
 
     /// Empties the data directory, because the log is of no use without the snapshot that it continues.
     pub fn quarantine_snapshot(&mut self) -> io::Result<()> {
-        self.snapshots.forget_restart_point();
         let path = self.snapshots.get_restart_path();
         self.restart_point = SnapshotMetadata::default();
-        let mut paths = vec![path.clone()];
-        paths.extend(self.list_segment_paths()?);
+        let paths =
+            [vec![path.clone()], self.list_store_paths()?, self.list_segment_paths()?].concat();
         self.quarantine_files(paths, Some(path))
     }
 
@@ -118,6 +122,18 @@ impl Storage {
         self.quarantine.add_files(&paths, corrupt_path.as_deref())?;
         self.segments.clear();
         self.clear_log()
+    }
+
+    /// Returns the application's stores, of which the restart point names at most one.
+    pub fn list_store_paths(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for item in fs::read_dir(&self.directory).with_path(&self.directory)? {
+            let item = item?;
+            paths.extend(
+                item.file_name().to_string_lossy().starts_with(STORE_PREFIX).then(|| item.path()),
+            );
+        }
+        Ok(paths)
     }
 
     fn list_segment_numbers(&self) -> io::Result<Vec<u64>> {

@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use crate::files::{PathContext, close_in_background, sync_directory};
+use crate::snapshot::STORE_PREFIX;
 
 const QUARANTINE_NAME: &str = "quarantine";
 /// The file that caused the last quarantine. It stays after the recovery, for diagnosis.
@@ -71,7 +72,7 @@ impl Quarantine {
                 fs::rename(path, self.data_directory.join(CORRUPT_FILE_NAME))
             } else if target.exists() {
                 // Only the earlier file can hold data that no peer has.
-                fs::remove_file(path)
+                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
             } else {
                 fs::rename(path, target)
             };
@@ -82,8 +83,18 @@ impl Quarantine {
     }
 
     pub fn remove_files(&mut self) -> io::Result<()> {
-        let items = fs::read_dir(&self.path).into_iter().flatten().flatten();
-        let files: Vec<_> = items.filter_map(|item| File::open(item.path()).ok()).collect();
+        let paths =
+            fs::read_dir(&self.path).into_iter().flatten().flatten().map(|item| item.path());
+        let (stores, paths): (Vec<_>, Vec<_>) = paths.partition(|path| path.is_dir());
+        let files: Vec<_> = paths.iter().filter_map(|path| File::open(path).ok()).collect();
+        // A store takes too long to delete for the log writer. A start deletes what remains of it.
+        for store in stores {
+            let target = self
+                .data_directory
+                .join(format!("{STORE_PREFIX}{:016x}.obsolete", rand::random::<u64>()));
+            fs::rename(&store, &target).with_path(&store)?;
+            std::thread::spawn(move || fs::remove_dir_all(target));
+        }
         let marker_path = self.data_directory.join(MARKER_NAME);
         for (result, path) in [
             (fs::remove_file(&marker_path), &marker_path),

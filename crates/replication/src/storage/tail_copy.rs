@@ -11,11 +11,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
+use leasehold_os::is_unreadable_data;
 use leasehold_protocol::ChainId;
 
 use crate::files::{
-    HEADER_BYTES, PathContext, compute_checksum, encode_header, get_array, is_unreadable_data,
-    read_header, sync_directory,
+    HEADER_BYTES, PathContext, compute_checksum, encode_header, get_array, read_header,
+    sync_directory,
 };
 
 const TAIL_COPY_NAME: &str = "tail-copy";

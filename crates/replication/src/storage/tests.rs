@@ -188,14 +188,25 @@ fn missing_snapshot_is_corruption_and_a_torn_segment_is_not() {
 }
 
 #[test]
-fn snapshot_that_a_running_node_has_lost_is_corruption() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut storage = open_storage(directory.path());
-    append_entries(&mut storage, 1, 1..=2);
-    assert!(storage.snapshots.open_restart_point().unwrap().is_none());
-    install_snapshot(&mut storage, LogPosition { term: 1, index: 1 }, LogWrite::default());
-    fs::remove_file(directory.path().join("snapshot")).unwrap();
-    assert!(crate::files::is_corruption(&storage.snapshots.open_restart_point().err().unwrap()));
+fn store_stays_in_the_quarantine_of_a_corrupt_or_missing_snapshot_until_the_recovery() {
+    let damages: [fn(PathBuf) -> io::Result<()>; 2] =
+        [fs::remove_file, |path| fs::write(path, "corrupt")];
+    for damage_snapshot in damages {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name| directory.path().join(name);
+        let mut storage = open_storage(directory.path());
+        append_entries(&mut storage, 1, 1..=10);
+        let write = LogWrite { compact_through: Some(8), ..Default::default() };
+        install_snapshot(&mut storage, LogPosition { term: 1, index: 8 }, write);
+        drop(storage);
+        fs::create_dir(get_path("store-1")).unwrap();
+        fs::write(get_path("store-1/table"), "records").unwrap();
+        damage_snapshot(get_path("snapshot")).unwrap();
+        let mut storage = open_storage(directory.path());
+        assert_eq!(fs::read(get_path("quarantine/store-1/table")).unwrap(), b"records");
+        storage.apply_write(LogWrite { is_recovered: true, ..Default::default() }, None).unwrap();
+        assert!(!get_path("quarantine").exists() && !get_path("store-1").exists());
+    }
 }
 
 #[test]

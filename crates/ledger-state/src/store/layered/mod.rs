@@ -127,12 +127,21 @@ impl LayeredMap {
 
     /// Yields all entries, in pages that are not empty. A slow consumer retains no merged base.
     pub fn iterate_pages(&self) -> impl Iterator<Item = SharedPage> {
+        self.try_iterate_pages().map(expect_read)
+    }
+
+    /// The same, but it ends with the error of a failed read.
+    pub fn try_iterate_pages(&self) -> impl Iterator<Item = io::Result<SharedPage>> {
         let mut next_start = Some(Vec::new());
         let read_segment = move || {
             let (start, stack) = (next_start.take()?, self.sealed.load_stack());
-            let pages = expect_read(stack.base.read_pages(&start, MAX_READ_PAGES));
+            let pages = match stack.base.read_pages(&start, MAX_READ_PAGES) {
+                Ok(pages) => pages,
+                Err(error) => return Some(vec![Err(error)]),
+            };
             next_start = pages.last().map(|page| compute_next_key(page.get_last_key()));
-            Some(self.scan_changes(&stack, &[], &start).apply_to_pages(&pages, &start))
+            let pages = self.scan_changes(&stack, &[], &start).apply_to_pages(&pages, &start);
+            Some(pages.into_iter().map(Ok).collect())
         };
         std::iter::from_fn(read_segment).flatten()
     }

@@ -1,0 +1,184 @@
+//! Loads the state with which a node starts.
+//!
+//! A restart point names its store. A genesis, a backup and an earlier release's snapshot are copied
+//! into a new store, and are kept until a restart point replaces them. So a
+//! crash during that copy loses nothing, and the earlier release can still open the directory.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use leasehold_config::{GenesisFile, LedgerConfig};
+use leasehold_consensus::LogPosition;
+use leasehold_ledger_state::{
+    CreateStore, State, discard_pages, has_rows_format, is_corrupt_snapshot,
+};
+use leasehold_protocol::StateHash;
+use leasehold_replication::{SnapshotReader, Storage};
+use leasehold_store::StoreDirectory;
+
+use crate::first_state::{check_first_state, read_first_state_hash};
+use crate::genesis_cache::{find_saved_genesis, save_genesis};
+use crate::stores::{locate_store, name_new_store};
+
+pub(crate) struct LoadedState {
+    pub position: LogPosition,
+    pub state: State,
+    pub store: StoreDirectory,
+    /// Whether the restart point names the store.
+    pub is_from_rows: bool,
+}
+
+/// Also returns the hash of the chain's first state, if it is known. Without
+/// `quarantines_snapshot`, an unusable snapshot is an error.
+pub(crate) fn load_checked_state(
+    config: &LedgerConfig,
+    genesis: &GenesisFile,
+    storage: &mut Storage,
+    snapshot: Option<SnapshotReader>,
+    quarantines_snapshot: bool,
+) -> Result<(LoadedState, Option<StateHash>)> {
+    let directory = &config.data_dir;
+    // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
+    let mut first_state_hash =
+        read_first_state_hash(config, genesis)?.filter(|_| !storage.is_empty());
+    if first_state_hash.is_none() && snapshot.is_some() {
+        // A node with a snapshot does not need the import or the backup, which may be gone.
+        match load_genesis(directory, genesis, &mut discard_pages)
+            .map(|state| state.get_recorded_hash())
+        {
+            Ok(hash) => first_state_hash = Some(check_first_state(config, None, hash)?),
+            Err(error) => tracing::warn!("peers cannot compare this node's genesis: {error:#}"),
+        }
+    }
+    let start_time = Instant::now();
+    let loaded = match snapshot.map(|snapshot| load_snapshot(directory, storage, snapshot)) {
+        Some(Ok(loaded)) => Some(loaded),
+        Some(Err(LoadError { cause, is_corrupt })) => {
+            let error = anyhow::Error::new(cause).context("cannot load the snapshot");
+            if quarantines_snapshot && is_corrupt {
+                tracing::error!("{error:#}");
+                storage.quarantine_snapshot()?;
+            } else if !(quarantines_snapshot && storage.quarantine_corrupt_snapshot()?) {
+                return Err(error);
+            }
+            None
+        }
+        None => None,
+    };
+    let loaded = match loaded {
+        Some(loaded) => loaded,
+        None => {
+            let (state, store, hash) = load_first_state(directory, genesis, storage)?;
+            first_state_hash = Some(check_first_state(config, first_state_hash, hash)?);
+            LoadedState { position: LogPosition::default(), state, store, is_from_rows: false }
+        }
+    };
+    let (state, duration) = (&loaded.state, start_time.elapsed());
+    let (height, state_hash) = (state.get_height(), state.get_hash());
+    tracing::info!(%height, %state_hash, key_count = state.get_key_count(), ?duration, "loaded the state");
+    Ok((loaded, first_state_hash))
+}
+
+struct LoadError {
+    cause: io::Error,
+    /// If false, the checksums of the snapshot's file may still show corruption.
+    is_corrupt: bool,
+}
+
+impl From<io::Error> for LoadError {
+    fn from(cause: io::Error) -> Self {
+        Self { is_corrupt: is_corrupt_snapshot(&cause), cause }
+    }
+}
+
+fn load_snapshot(
+    directory: &Path,
+    storage: &Storage,
+    mut snapshot: SnapshotReader,
+) -> Result<LoadedState, LoadError> {
+    let (position, is_from_rows) = (snapshot.get_position(), has_rows_format(snapshot.fill_buf()?));
+    let (mut store, mut is_store_corrupt) = (name_new_store(directory), false);
+    let state = if is_from_rows {
+        let result = State::read_rows(&mut snapshot, |id| {
+            store = locate_store(directory, id);
+            let result = store.open_store();
+            result
+                .inspect_err(|error| is_store_corrupt = error.kind() == io::ErrorKind::InvalidData)
+        });
+        match result {
+            Err(cause) if is_store_corrupt => return Err(LoadError { cause, is_corrupt: true }),
+            result => result?,
+        }
+    } else {
+        tracing::info!("migrating the snapshot of an earlier release into a record store");
+        remove_stores(storage, None)?;
+        State::load_snapshot(&mut snapshot, &mut |pages| store.create_store(pages))?
+    };
+    // A file with a corrupt end is set aside too.
+    io::copy(&mut snapshot, &mut io::sink())?;
+    remove_stores(storage, Some(store.get_path()))?;
+    Ok(LoadedState { position, state, store, is_from_rows })
+}
+
+/// Also returns the state's recorded hash.
+fn load_first_state(
+    directory: &Path,
+    genesis: &GenesisFile,
+    storage: &Storage,
+) -> Result<(State, StoreDirectory, StateHash)> {
+    let saved =
+        storage.list_store_paths()?.iter().find_map(|path| find_saved_genesis(genesis, path));
+    remove_stores(storage, saved.as_ref().map(|(_, store, _)| store.get_path()))?;
+    if let Some(saved) = saved {
+        return Ok(saved);
+    }
+    let store = name_new_store(directory);
+    let state = load_genesis(directory, genesis, &mut |pages| store.create_store(pages))?;
+    save_genesis(genesis, &state, &store)
+        .with_context(|| format!("cannot write to {}", store.get_path().display()))?;
+    let hash = state.get_recorded_hash();
+    Ok((state, store, hash))
+}
+
+/// The others are of a genesis, of an unfinished transfer, or replaced.
+fn remove_stores(storage: &Storage, kept_path: Option<&Path>) -> io::Result<()> {
+    let paths = storage.list_store_paths()?;
+    paths.iter().filter(|path| kept_path != Some(path)).try_for_each(|path| {
+        fs::remove_dir_all(path).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot delete {}: {error}", path.display()))
+        })
+    })
+}
+
+/// An unsorted import is sorted in `directory`.
+fn load_genesis(
+    directory: &Path,
+    genesis: &GenesisFile,
+    create_store: &mut CreateStore,
+) -> Result<State> {
+    let Some(backup) = &genesis.backup else {
+        let open_file = |path: &Path| {
+            File::open(path).with_context(|| format!("cannot open {}", path.display()))
+        };
+        let mut import =
+            genesis.import.as_ref().map(|import| open_file(&import.path)).transpose()?;
+        let state = tempfile::tempfile_in(directory).and_then(|scratch| {
+            State::import_genesis(&genesis.to_genesis(), import.as_mut(), scratch, create_store)
+        });
+        return state.context("cannot load the genesis");
+    };
+    let state = State::load_snapshot(BufReader::new(backup.open()?), create_store);
+    let mut state = state.context("cannot load the backup")?;
+    let (height, state_hash) = (state.get_height(), state.get_recorded_hash());
+    tracing::info!(%height, %state_hash, "loaded the backup");
+    if !genesis.principals.is_empty() {
+        state.replace_principals(&genesis.principals)?;
+    }
+    if genesis.generation > 0 {
+        state.start_generation(genesis.generation)?;
+    }
+    Ok(state.restore_as_chain(genesis.chain_id))
+}
