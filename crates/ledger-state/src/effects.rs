@@ -5,9 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use leasehold_protocol::limits::MODEL_PART_BYTES;
 use leasehold_protocol::{
-    Assignment, DelegationNumber, EndReason, FeedBlock, Footprint, GroupInfo, Height, KeyList,
-    LeaseEvent, LeaseId, LeaseInfo, PartCharge, Receipt, RecordIndex, TransactionId,
-    TransactionKind,
+    Assignment, ChangeCause, DelegationNumber, EndReason, FeedBlock, Footprint, GroupInfo, Height,
+    KeyList, LeaseEvent, LeaseId, LeaseInfo, PartCharge, PrincipalId, Receipt, RecordIndex,
+    TransactionId, TransactionKind,
 };
 
 use crate::State;
@@ -60,10 +60,19 @@ pub(crate) struct EffectLog {
     event_count: usize,
     pub allowance_changes: crate::allowances::AllowanceChanges,
     pub allowances: BTreeMap<LeaseId, leasehold_protocol::Allowances>,
-    pub writes: Vec<(KeyList, Vec<RecordIndex>)>,
+    pub writes: Vec<LoggedWrite>,
     pub delegation_changes: Vec<DelegationChange>,
     /// The names whose settlement has advanced.
     pub settled_origins: Vec<DelegationNumber>,
+}
+
+/// A change of records or of their held credits that no delegation's row has.
+pub(crate) struct LoggedWrite {
+    pub keys: KeyList,
+    /// Those of the changed keys.
+    pub indexes: Vec<RecordIndex>,
+    pub cause: ChangeCause,
+    pub principal: PrincipalId,
 }
 
 pub(crate) struct DelegationChange {
@@ -96,8 +105,13 @@ impl EffectLog {
         self.reverts.push(Revert { lease, executor, reason, delegation_count });
     }
 
-    pub fn push_write(&mut self, key: &str) {
-        self.writes.push((KeyList::new([key]).expect("the caller checked the key"), vec![0]));
+    pub fn push_write(&mut self, key: &str, cause: ChangeCause, principal: PrincipalId) {
+        let keys = KeyList::new([key]).expect("the caller checked the key");
+        self.writes.push(LoggedWrite { keys, indexes: vec![0], cause, principal });
+    }
+
+    pub fn push_payment(&mut self, key: &str, payer: PrincipalId) {
+        self.push_write(key, ChangeCause::Payment, payer);
     }
 
     pub fn push_event(&mut self, lease: LeaseId, event: LeaseEvent) {
@@ -107,6 +121,12 @@ impl EffectLog {
 
     pub fn count_entries(&self) -> usize {
         self.reverts.len() + self.event_count + self.writes.len() + self.delegation_changes.len()
+    }
+}
+
+impl LoggedWrite {
+    pub fn iterate_keys(&self) -> impl Iterator<Item = &str> {
+        self.indexes.iter().map(|&index| self.keys.get_key(index))
     }
 }
 

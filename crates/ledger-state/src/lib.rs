@@ -6,6 +6,7 @@
 mod admission;
 mod allowances;
 mod change_group;
+mod changes;
 mod contents;
 mod copy_quotas;
 mod delegation;
@@ -38,6 +39,7 @@ mod upgrade;
 mod usage;
 mod watches;
 
+pub use changes::SettledView;
 pub use copy_quotas::CopyQuotas;
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
 pub use execute::{BlockPrefix, PendingBlock, Revoke, RevokeAuthor};

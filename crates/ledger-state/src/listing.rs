@@ -25,7 +25,7 @@ pub struct Listing {
     keys: KeyList,
 }
 
-enum ListedKey<'a> {
+pub(crate) enum ListedKey<'a> {
     Text(&'a str),
     Stored(StoreChange),
 }
@@ -93,7 +93,7 @@ impl Listing {
     }
 
     /// Yields the remaining keys that have a value, a lock, a held credit or a recent deletion.
-    fn iterate_records<'a>(
+    pub(crate) fn iterate_records<'a>(
         &'a self,
         state: &'a State,
     ) -> impl Iterator<Item = (ListedKey<'a>, RecordView<'a>)> {

@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use leasehold_protocol::{DelegationNumber, WatchBlock, WatchFilter};
 
 use crate::change_group::ChangeGroup;
-use crate::effects::{ChangedRecords, DelegationChange};
+use crate::effects::{ChangedRecords, DelegationChange, LoggedWrite};
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::{BlockEffects, State, Viewer};
 
@@ -76,9 +76,7 @@ impl WatchIndex {
         for state in effects.get_states() {
             indirect_keys.extend(origins.iter().flat_map(|&it| state.iterate_waiting_keys(it)));
         }
-        for (keys, changed) in &log.writes {
-            direct_keys.extend(changed.iter().map(|&index| keys.get_key(index)));
-        }
+        direct_keys.extend(log.writes.iter().flat_map(LoggedWrite::iterate_keys));
         for (keys, kind) in
             [(indirect_keys, ChangeKind::Indirect), (direct_keys, ChangeKind::Direct)]
         {

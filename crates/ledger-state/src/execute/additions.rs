@@ -214,7 +214,7 @@ impl PendingBlock {
                 deposits.extend(payments.deposits);
             } else {
                 for Payment { target, .. } in &payments.deposits {
-                    self.log.push_write(target);
+                    self.log.push_payment(target, lineage.owner);
                     self.state.record_deposit_target(lineage, target);
                 }
                 self.declare_refunds(lineage, payments.refunds);

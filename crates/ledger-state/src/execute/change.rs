@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_machine::{Constraints, Transition};
 use leasehold_protocol::{
-    AbandonCause, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal, PrincipalId,
-    RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
+    AbandonCause, ChangeCause, DelegationNumber, Error, KeyList, KeyTable, Operation, Principal,
+    PrincipalId, RecordIndex, RecordSet, check_credits, decode_operations, iterate_credits,
 };
 
 use super::PendingBlock;
 use super::settlement::Prerequisites;
 use crate::State;
 use crate::delegation::Delegation;
+use crate::effects::LoggedWrite;
 use crate::records::{RecordView, RecordWrite, collect_values, unpack_version};
 
 /// An outcome is retained for a day, so it names no more changed keys than one write pays for.
@@ -186,7 +187,13 @@ impl PendingBlock {
         let writes: Vec<_> = written.iter().map(create_write).collect();
         if !writes.is_empty() {
             self.state.store_records(&writes);
-            self.log.writes.push((keys.clone(), written.to_vec()));
+            let (cause, principal) = (ChangeCause::Write, change.signer);
+            self.log.writes.push(LoggedWrite {
+                keys: keys.clone(),
+                indexes: written.to_vec(),
+                cause,
+                principal,
+            });
         }
         self.retry_credits(change.iterate_taken().map(|index| keys.get_key(index)));
         for credit in iterate_credits(change.credits) {

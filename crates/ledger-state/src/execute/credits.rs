@@ -97,7 +97,7 @@ impl PendingBlock {
             (row.assignment.origin, self.add_credit(row.lineage.owner, key, amount.into()));
         self.state.store_held_credit(key, &held, Some(origin));
         self.schedule_settlement(Task::Settle, origin);
-        self.log.push_write(key);
+        self.log.push_payment(key, row.lineage.owner);
         self.created_work += 1;
         true
     }
@@ -135,7 +135,7 @@ impl PendingBlock {
         if amount > 0 {
             let key = &self.state.resolve_credit_target(key).to_owned();
             self.apply_or_defer_credit(key, self.add_credit(payer, key, amount));
-            self.log.push_write(key);
+            self.log.push_payment(key, payer);
             self.created_work += 1;
         }
     }
@@ -203,6 +203,7 @@ impl PendingBlock {
 
     /// Sets the integer at offset 0 of an unlocked record that is absent or has one.
     fn store_balance(&mut self, payer: PrincipalId, key: &str, balance: u64) {
+        self.log.push_payment(key, payer);
         let view = RecordReader::new(&self.state).read_record(key);
         let payer = if view.value.is_some() { view.payer } else { Some(payer) };
         let (value, version) = (encode_balance(view.get_value(), balance), self.get_version());
@@ -211,6 +212,5 @@ impl PendingBlock {
         self.rewritten_page_count += value.len() / PAYMENT_PAGE_BYTES;
         self.state.store_records(&[RecordWrite { key, value: Some(&value), version, payer }]);
         origins.into_iter().for_each(|origin| self.state.maps.private.withhold_key(key, origin));
-        self.log.push_write(key);
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use leasehold_protocol::limits::{BLOCK_TIME, FEED_RETENTION_BLOCKS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{
-    AbandonCause, Assignment, Continuation, DelegationNumber, End, EndReason, LeaseEvent, LeaseId,
-    Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState,
+    AbandonCause, Assignment, ChangeCause, Continuation, DelegationNumber, End, EndReason,
+    LeaseEvent, LeaseId, Outcome, Placement, PrincipalId, ProgramChange, ProgramStatus, SlotState,
 };
 
 use super::PendingBlock;
@@ -317,7 +317,8 @@ impl PendingBlock {
             && self.state.maps.private.is_withheld(row.assignment.origin)
         {
             let keys = self.state.maps.private.end_withholding(row.assignment.origin);
-            keys.iter().for_each(|key| self.log.push_write(key));
+            keys.iter()
+                .for_each(|key| self.log.push_write(key, ChangeCause::Public, row.lineage.owner));
             self.publish_records(&row);
             self.queue_withheld_credits(row.assignment.origin, &keys);
         }

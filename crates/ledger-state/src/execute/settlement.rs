@@ -291,7 +291,7 @@ impl PendingBlock {
         self.payment_quota = self.payment_quota.saturating_sub(deposits.len());
         apply_credits(self);
         if self.state.get_rules().funds_chained_refunds {
-            deposits.iter().for_each(|deposit| self.log.push_write(&deposit.target));
+            deposits.iter().for_each(|deposit| self.log.push_payment(&deposit.target, owner));
             for (key, amount) in fund_chained_refunds(&refunds, &deposits) {
                 self.pay_credit(owner, row.lineage.temporary.resolve_target(key), amount);
             }
@@ -301,7 +301,7 @@ impl PendingBlock {
             self.pay_credit(owner, &payment.target, payment.amount);
         }
         for Payment { source, target, amount } in deposits {
-            self.log.push_write(&target);
+            self.log.push_payment(&target, owner);
             self.pay_credit(owner, &source, amount);
         }
     }

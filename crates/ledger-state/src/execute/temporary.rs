@@ -109,7 +109,7 @@ impl PendingBlock {
             && holder.is_none_or(|it| it.assignment.origin == origin)
         {
             self.state.store_held_credit(key, &HeldCredit { payer, amount: 0 }, None);
-            self.log.push_write(key);
+            self.log.push_payment(key, payer);
             self.pay_credit(payer, &target, amount);
         }
     }

@@ -9,6 +9,8 @@ pub use leasehold_protocol::*;
 pub use self::watch_check::*;
 
 // The benchmarks include this file by its path.
+#[path = "../../../sim/src/checker/changes.rs"]
+mod change_check;
 #[path = "watch_check.rs"]
 mod watch_check;
 
@@ -25,6 +27,7 @@ pub const SECOND_EXECUTOR: PublicKey = PublicKey([5; 32]);
 pub const TTL: u64 = 15;
 /// The check of watches takes time in proportion to the keys times the delegations.
 const MAX_WATCH_CHECK_KEYS: usize = 64;
+const MAX_CHANGE_CHECK_KEYS: usize = 512;
 
 /// Asserts that an expression matches a pattern, and prints its value otherwise.
 macro_rules! assert_matches {
@@ -167,6 +170,9 @@ pub struct Ledger {
     pub effects: Option<BlockEffects>,
     /// The leases that `advance_blocks` renews.
     pub healthy_leases: Vec<LeaseId>,
+    /// The last block's changes of the settled view, unless the ledger is too large to check them.
+    pub changes: Vec<Change>,
+    mirror: Option<change_check::SettledMirror>,
     nonce: u64,
 }
 
@@ -180,7 +186,15 @@ impl Ledger {
     }
 
     pub fn from_state(state: State) -> Self {
-        Self { parent: state.clone(), state, effects: None, healthy_leases: Vec::new(), nonce: 0 }
+        Self {
+            parent: state.clone(),
+            state,
+            effects: None,
+            changes: Vec::new(),
+            mirror: None,
+            healthy_leases: Vec::new(),
+            nonce: 0,
+        }
     }
 
     /// Returns a ledger with one lease, which holds the keys `a` (with value `0`) and `b`.
@@ -237,6 +251,11 @@ impl Ledger {
         }
         if state.get_key_count() <= MAX_WATCH_CHECK_KEYS {
             check_watches(&self.state, &effects, Viewer::Anonymous);
+        }
+        self.changes.clear();
+        if state.get_key_count() <= MAX_CHANGE_CHECK_KEYS {
+            let create_mirror = || change_check::SettledMirror::new(&self.state);
+            self.changes = self.mirror.get_or_insert_with(create_mirror).check_block(&effects);
         }
         self.parent = std::mem::replace(&mut self.state, state);
         self.effects = Some(effects);

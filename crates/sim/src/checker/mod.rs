@@ -1,6 +1,7 @@
 //! Checks the promises against a global view of the run. A violation panics, and its message
 //! starts with the name of the property.
 
+mod changes;
 mod commits;
 mod deadline;
 mod failovers;
@@ -46,6 +47,7 @@ pub struct Checker {
     genesis: State,
     /// Each block as the first node to publish it had it. The first has height 1.
     blocks: Vec<Arc<BlockRecord>>,
+    mirror: changes::SettledMirror,
     log: log::LogHistory,
     leases: leases::LeaseHistory,
     recoveries: recoveries::RecoveryHistory,
@@ -71,6 +73,7 @@ fn find_delegation(state: &State, number: DelegationNumber) -> Option<Delegation
 impl Checker {
     pub fn new(genesis: State) -> Self {
         Self {
+            mirror: changes::SettledMirror::new(&genesis),
             genesis,
             blocks: Vec::new(),
             log: Default::default(),
@@ -118,6 +121,7 @@ impl Checker {
                 &filter,
                 &block.effects.to_watch_block(&filter, Viewer::Anonymous),
             );
+            self.mirror.check_block(&block.effects);
             let active = self.list_active_delegations().iter();
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
             let transactions = self.decode_transactions(&block, counters);
