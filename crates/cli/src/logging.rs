@@ -33,7 +33,8 @@ enum LogFormat {
 
 impl LogArguments {
     pub fn start_logging(&self) -> Result<()> {
-        let filter = EnvFilter::try_new(&self.log)
+        // The storage library reports each of its files at the level `info`.
+        let filter = EnvFilter::try_new(format!("fjall=error,lsm_tree=error,{}", self.log))
             .with_context(|| format!("--log {:?} is not a filter", self.log))?;
         let writer = LossyWriter::start(rustix::stdio::stderr(), |line_count| {
             tracing::warn!(line_count, "dropped log lines, because standard error was not read");

@@ -113,11 +113,13 @@ impl Log {
         *self = Self::new(self.node, &StoredState { restart_point, ..Default::default() });
     }
 
-    /// Drops entries before the restart point until `retained_bytes` remain. Returns the last one.
-    pub(crate) fn compact(&mut self, retained_bytes: u64) -> Option<LogIndex> {
+    /// Drops entries before the restart point as far as `retention` allows. Returns the last one.
+    pub(crate) fn compact(&mut self, retention: Retention) -> Option<LogIndex> {
         let old_base = self.base;
         while self.base.index < self.restart_point.position.index
-            && self.count_all_bytes() > retained_bytes
+            && self.count_all_bytes() > retention.retained_bytes
+            && (self.base.index < retention.archived_index
+                || self.count_all_bytes() > retention.max_unarchived_bytes)
             && let Some(slot) = self.slots.pop_front()
         {
             self.base = LogPosition { term: slot.term, index: self.base.index + 1 };
@@ -172,6 +174,14 @@ impl Log {
             .last();
         Some((first, last.unwrap_or(first)))
     }
+}
+
+/// What the log keeps before its restart point: see [`crate::Config`].
+#[derive(Clone, Copy)]
+pub(crate) struct Retention {
+    pub retained_bytes: u64,
+    pub archived_index: LogIndex,
+    pub max_unarchived_bytes: u64,
 }
 
 /// The voters are fixed. A replica lists itself as a learner, which never counts toward a quorum,

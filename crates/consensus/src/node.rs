@@ -16,7 +16,7 @@ use crate::election::{
     withdraw_for_better_candidate,
 };
 use crate::local::{LocalNode, is_voter};
-use crate::log::{BATCH_BYTES, Log, build_snapshot};
+use crate::log::{BATCH_BYTES, Log, Retention, build_snapshot};
 use crate::message::{from_raft_id, to_raft_id};
 use crate::ordering::MessageOrder;
 use crate::peers::{MAX_CURRENT_LAG_ENTRIES, MAX_INFLIGHT_APPENDS, Peers, resume_appends};
@@ -47,6 +47,7 @@ pub struct Consensus {
     stall: StallDetector,
     recovery: Recovery,
     writes: Writes,
+    archived_index: LogIndex,
     delivery: Delivery,
     reads: Reads,
     agreement: Agreement,
@@ -97,6 +98,7 @@ impl Consensus {
             election: Election::default(),
             stall: StallDetector::default(),
             recovery: Recovery::new(stored),
+            archived_index: 0,
             writes: Writes::new(stored),
             delivery: Delivery::new(first.index),
             reads: Reads::default(),
@@ -512,9 +514,15 @@ impl Consensus {
         // Only the scan for membership changes reads this. `Delivery` tracks the application.
         self.local.raft.raft_log.applied = self.local.raft.raft_log.committed;
         let Self { local, delivery, recovery, peers, .. } = self;
-        let retained_bytes =
-            local.config.retained_log_bytes.saturating_add(peers.catch_up_log_bytes);
-        self.writes.flush_writes(local, delivery, recovery, retained_bytes);
+        let retention = Retention {
+            retained_bytes: local
+                .config
+                .retained_log_bytes
+                .saturating_add(peers.catch_up_log_bytes),
+            archived_index: self.archived_index,
+            max_unarchived_bytes: local.config.max_unarchived_log_bytes,
+        };
+        self.writes.flush_writes(local, delivery, recovery, retention);
         self.election.announce_new_term(local);
         self.flush_raft_messages();
         self.recovery.observe_log(self.local.raft.store().get_last_position());
@@ -560,6 +568,11 @@ impl Consensus {
         let log = &self.local.raft.raft_log;
         log.persisted + MAX_CURRENT_LAG_ENTRIES < log.committed
             || self.writes.is_stalled(self.local.now)
+    }
+
+    /// Says that every archive has stored the entries up to `index`, which starts as 0.
+    pub fn set_archived_index(&mut self, index: LogIndex) {
+        self.archived_index = index;
     }
 
     pub fn get_status(&self) -> Status {

@@ -75,6 +75,8 @@ pub struct Config {
     /// Entries before the restart point are kept for lagging peers until the log has this size.
     /// While a peer catches up, the leader adds the size of its snapshot.
     pub retained_log_bytes: u64,
+    /// The entries after that of `Consensus::set_archived_index` are kept until the log has this size.
+    pub max_unarchived_log_bytes: u64,
     /// The least size of the entries after the restart point that causes `Event::SnapshotDue`.
     /// The threshold grows with the snapshot, so that writing snapshots has a bounded cost.
     pub min_snapshot_interval_bytes: u64,
@@ -91,6 +93,7 @@ impl Config {
             avoids_leader_snapshot: false,
             recorded_digests: Vec::new(),
             retained_log_bytes: 1 << 30,
+            max_unarchived_log_bytes: 0,
             min_snapshot_interval_bytes: 256 << 20,
         }
     }

@@ -7,7 +7,7 @@ use leasehold_protocol::Time;
 
 use crate::delivery::Delivery;
 use crate::local::LocalNode;
-use crate::log::get_charged_bytes;
+use crate::log::{Retention, get_charged_bytes};
 use crate::message::from_raft_id;
 use crate::recovery::Recovery;
 use crate::{Action, Entry, HardState, LogIndex, LogPosition, LogWrite, StoredState, WriteId};
@@ -85,7 +85,7 @@ impl Writes {
         local: &mut LocalNode,
         delivery: &mut Delivery,
         recovery: &Recovery,
-        retained_log_bytes: u64,
+        retention: Retention,
     ) {
         let is_recovered = recovery.is_complete();
         let hard_state = HardState {
@@ -128,7 +128,7 @@ impl Writes {
             byte_count,
             waiting_sends: Vec::new(),
         });
-        let compact_through = local.raft.mut_store().compact(retained_log_bytes);
+        let compact_through = local.raft.mut_store().compact(retention);
         let has_lost_data = recovery.has_lost_data();
         self.is_loss_stored = (self.is_loss_stored || has_lost_data) && !is_recovered;
         let write = LogWrite {

@@ -11,7 +11,7 @@ use leasehold_protocol::{
     DelegationNumber, Demand, Error, LeaseId, NodeIndex, PrincipalId, SignedTransaction,
 };
 
-use crate::View;
+use crate::{BlockRecord, View};
 
 /// Chosen by the driver, below 2^63, and not reused within a process.
 pub type ConnectionId = u64;
@@ -83,6 +83,8 @@ pub enum Command {
 pub enum Output {
     /// Serve all later requests from this view.
     Publish(Arc<View>),
+    /// A published block whose state three voters have computed. An archive stores it.
+    Confirmed(LogPosition, Arc<BlockRecord>),
     /// Pass the response to `Session::handle_response`, if the connection still exists.
     Respond {
         connection: ConnectionId,

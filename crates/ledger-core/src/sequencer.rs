@@ -339,8 +339,13 @@ impl Sequencer {
             return;
         }
         self.publish(|view| {
-            entries.into_iter().for_each(|(position, block)| view.push_entry(position, block));
+            entries.iter().for_each(|(position, block)| view.push_entry(*position, block.clone()));
         });
+        // A block that records no hash enters the view unconfirmed.
+        self.outputs.extend(entries.into_iter().filter_map(|(position, block)| {
+            let block = block.filter(|block| block.effects.get_state().get_rules().records_history);
+            Some(Output::Confirmed(position, block?))
+        }));
         if let Some(leader) = &mut self.leader {
             leader.handle_published(now, &self.view.state, &mut self.outputs);
         }

@@ -90,6 +90,18 @@ impl BlockRecord {
         }
     }
 
+    /// Its version must be one that records the parent's hash.
+    pub fn to_block(&self) -> Block {
+        let [parent, state] = self.effects.get_states();
+        Block {
+            version: state.get_block_version(),
+            height: self.height,
+            sealed_unix_ms: self.sealed_unix_ms,
+            parent_hash: Some(parent.get_hash()),
+            transactions: self.transactions.iter().map(|part| part.encoding.clone()).collect(),
+        }
+    }
+
     pub fn iterate_charged(&self) -> impl Iterator<Item = ChargedTransaction<'_>> {
         self.transactions.chunk_by(|_, next| next.charge.continues_bundle).map(ChargedTransaction)
     }

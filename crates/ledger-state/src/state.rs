@@ -183,6 +183,16 @@ impl State {
         self.header.height
     }
 
+    /// Returns the height of the chain's first state.
+    pub fn get_start_height(&self) -> Height {
+        self.chain.start_height
+    }
+
+    /// Returns that of the last block.
+    pub fn get_block_version(&self) -> BlockVersion {
+        self.header.block_version
+    }
+
     pub fn get_chain_id(&self) -> ChainId {
         self.chain.id
     }

@@ -16,6 +16,7 @@ use leasehold_replication::Replication;
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 
+use crate::archive::ArchiveHandle;
 use crate::connection::AnonymousLimits;
 use crate::metrics::Metrics;
 use crate::runtimes::Runtimes;
@@ -25,6 +26,7 @@ use crate::validator::Validator;
 pub(crate) struct Shared {
     pub config: LedgerConfig,
     pub replication: Replication,
+    pub archive: Option<ArchiveHandle>,
     pub view: watch::Sender<Arc<View>>,
     pub commands: crossbeam_channel::Sender<Command>,
     /// Has the sessions that have sent a command. A session bounds its pending requests, and so
@@ -63,7 +65,7 @@ impl NodeHandle {
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        self.get_view().get_status()
+        NodeStatus { archive: self.find_archive_status(), ..self.get_view().get_status() }
     }
 
     pub fn get_consensus_status(&self) -> leasehold_consensus::Status {

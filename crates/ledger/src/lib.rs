@@ -5,6 +5,7 @@
 //! signatures of what they pass to the sequencer.
 
 mod active_version;
+mod archive;
 mod connection;
 mod disposal;
 mod first_state;

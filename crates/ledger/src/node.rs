@@ -17,6 +17,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
 use crate::active_version::{check_active_version, record_active_version};
+use crate::archive::{ArchiveHandle, configure_log_retention, retain_unarchived_log};
 use crate::connection::{AnonymousLimits, accept_clients};
 use crate::handle::Shared;
 use crate::http::start_http_server;
@@ -55,7 +56,9 @@ pub fn run_ledger(
 ) -> anyhow::Result<()> {
     config.limits = config.limits.fit_open_file_limit_with_reserve(
         DESCRIPTORS_PER_CONNECTION,
-        PEER_DESCRIPTORS + leasehold_store::MAX_OPEN_FILES,
+        PEER_DESCRIPTORS
+            + leasehold_store::MAX_OPEN_FILES
+            + usize::from(config.is_archive()) * leasehold_archive::MAX_OPEN_FILES,
     );
     let genesis = config.load_genesis()?;
     let has_chain_started = check_marker(&config, genesis.chain_id)?;
@@ -122,7 +125,11 @@ pub fn run_ledger(
     let replication = Replication::start(replication_config, storage, application)?;
     let (validator, validator_inputs) = Validator::new();
     let mut registry = Registry::default();
+    let failures = input_sender.clone();
+    let report_failure = move |error| drop(failures.send(Input::Failure(error)));
+    let archive = ArchiveHandle::start(&config, genesis.chain_id, &mut registry, report_failure)?;
     let node = NodeHandle(Arc::new(Shared {
+        archive,
         config,
         replication,
         view,
@@ -156,6 +163,7 @@ pub fn run_ledger(
     if !node.get_config().is_replica() {
         start_liveness_thread(node.clone(), listener.get_local_address()?)?;
     }
+    retain_unarchived_log(node.clone())?;
     client_runtime.spawn(accept_clients(node.clone(), listener));
     client_runtime.spawn(create_marker(node.clone()));
     client_runtime.spawn(record_active_version(node.clone()));
@@ -183,6 +191,7 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
         // The ratio of the defaults, so that this one setting bounds the log.
         replication.consensus.retained_log_bytes = byte_count.saturating_mul(4);
     }
+    configure_log_retention(config, &mut replication.consensus);
     replication
 }
 

@@ -5,13 +5,12 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_ledger_state::State;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation, RequestId, encode_value};
 use leasehold_protocol::{
-    Answer, Consistency, Error, NodeIndex, Permission, PublicKey, Query, SignaturePurpose,
+    Answer, Consistency, Counter, Error, NodeIndex, Permission, PublicKey, Query, SignaturePurpose,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::NodeHandle;
@@ -23,6 +22,8 @@ const CHUNK_QUEUE_LENGTH: usize = 8;
 const BACKUP_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Longer than an election timeout, after which a leader abandons a transfer.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for which a backup waits until the archive has stored a published block.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct OperationRequest {
     pub id: RequestId,
@@ -48,23 +49,29 @@ pub(crate) async fn run_operation(
     view.check_recovered().map_err(refuse)?;
     let state = view.state.clone();
     drop(view);
-    let done = LedgerResponse::Operated { id, state_hash: state.get_hash() };
+    let mut state_hash = state.get_hash();
     match operation {
         NodeOperation::TransferLeadership(target) => {
             transfer_leadership(node, target).await.map_err(refuse)?;
         }
-        NodeOperation::BackupAtHeight(_) => {
-            return Err(refuse(leasehold_protocol::create_no_archive_error(&[])));
+        NodeOperation::BackupAtHeight(height) => {
+            let archive = node.get_archive().map_err(refuse)?.archive.clone();
+            state.check_position(Counter::Height, height.0).map_err(refuse)?;
+            drop(state);
+            let mut progress = archive.subscribe_progress();
+            let arrival = progress.wait_for(|progress| progress.block_height >= Some(height));
+            drop(timeout(ARCHIVE_TIMEOUT, arrival).await);
+            let stream = archive.open_recovery_stream(height).map_err(refuse)?;
+            let result = send_chunks(transport, id, |output| stream.write_stream(output)).await?;
+            state_hash = result.map_err(|error| refuse(archive.report_read_error(&error)))?;
         }
         NodeOperation::Backup => {
-            transport.set_write_timeout(BACKUP_WRITE_TIMEOUT);
-            let mut chunks = serialize_state(state);
-            while let Some(bytes) = chunks.recv().await {
-                send_response(transport, &LedgerResponse::BackupChunk { id, bytes }).await?;
-            }
+            let result =
+                send_chunks(transport, id, move |output| state.write_snapshot(output)).await?;
+            result.unwrap_or_else(|error| tracing::warn!(%error, "a backup ended early"));
         }
     }
-    send_response(transport, &done).await
+    send_response(transport, &LedgerResponse::Operated { id, state_hash }).await
 }
 
 async fn check_administrator(
@@ -102,16 +109,23 @@ async fn transfer_leadership(node: &NodeHandle, target: Option<NodeIndex>) -> Re
     })
 }
 
-/// The thread ends when it has written the state, or when the receiver is dropped.
-fn serialize_state(state: State) -> mpsc::Receiver<Bytes> {
-    let (sender, receiver) = mpsc::channel(CHUNK_QUEUE_LENGTH);
+/// Runs `write` on its own thread, whose output fails once the connection has.
+async fn send_chunks<T: Send + 'static>(
+    transport: &mut impl Transport,
+    id: RequestId,
+    write: impl FnOnce(ChunkWriter) -> io::Result<T> + Send + 'static,
+) -> Result<io::Result<T>, Closed> {
+    let (sender, mut chunks) = mpsc::channel(CHUNK_QUEUE_LENGTH);
+    let (result_sender, result) = oneshot::channel();
     thread::spawn(move || {
         leasehold_os::mark_background();
-        if let Err(error) = state.write_snapshot(ChunkWriter(sender)) {
-            tracing::warn!(%error, "a backup ended early");
-        }
+        drop(result_sender.send(write(ChunkWriter(sender))));
     });
-    receiver
+    transport.set_write_timeout(BACKUP_WRITE_TIMEOUT);
+    while let Some(bytes) = chunks.recv().await {
+        send_response(transport, &LedgerResponse::BackupChunk { id, bytes }).await?;
+    }
+    Ok(result.await.unwrap_or_else(|error| Err(io::Error::other(error))))
 }
 
 struct ChunkWriter(mpsc::Sender<Bytes>);

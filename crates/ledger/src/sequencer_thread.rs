@@ -268,6 +268,7 @@ impl SequencerThread {
     fn release_state(&mut self) {
         self.sequencer.release_state();
         self.dispatch_outputs();
+        self.node.0.archive.iter().for_each(|archive| archive.release_states());
         self.view_disposal.wait_until_empty();
         self.written_snapshot = None;
         // That thread holds a version of the state. The input queue has room for its result.
@@ -292,6 +293,11 @@ impl SequencerThread {
         while let Some(output) = self.sequencer.poll_output() {
             match output {
                 Output::Publish(view) => retired_views.push(self.publish_view(view)),
+                Output::Confirmed(position, block) => {
+                    if let Some(archive) = &self.node.0.archive {
+                        archive.store_block(position.index, block);
+                    }
+                }
                 Output::Respond { connection, response } => {
                     self.node.send_response(connection, response)
                 }

@@ -11,10 +11,11 @@ use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Error, Time};
+use leasehold_protocol::{Error, Query, Time};
 use tokio::sync::{mpsc, watch};
 
 use crate::NodeHandle;
+use crate::archive::HistoryQueries;
 
 pub(crate) struct SessionDriver {
     pub node: NodeHandle,
@@ -27,6 +28,8 @@ pub(crate) struct SessionDriver {
     /// Created with the first command, so that a session that only reads takes no lock.
     responses: Option<mpsc::UnboundedReceiver<LedgerResponse>>,
     read_indexes: FuturesOrdered<BoxFuture<'static, (ReadBatchId, Option<LogIndex>)>>,
+    /// Created with the first of them.
+    history_queries: Option<HistoryQueries>,
 }
 
 impl SessionDriver {
@@ -40,6 +43,7 @@ impl SessionDriver {
             view: None,
             responses: None,
             read_indexes: FuturesOrdered::new(),
+            history_queries: None,
         }
     }
 
@@ -48,6 +52,14 @@ impl SessionDriver {
     }
 
     pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
+        if let LedgerRequest::Query { id, consistency, query: Query::History(query) } = request {
+            self.session.discard_token();
+            let queries = self.history_queries.get_or_insert_default();
+            if let Err(error) = queries.add_query(&self.node, (id, consistency), query) {
+                self.session.handle_response(LedgerResponse::Refused { id, error });
+            }
+            return;
+        }
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
         self.session.handle_request(read_clock(), view, request, byte_count);
         self.send_commands();
@@ -59,7 +71,8 @@ impl SessionDriver {
             self.session.handle_response(response);
         }
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
-        let mut response = self.session.poll_response(now, view)?;
+        let mut response = (self.session.poll_response(now, view))
+            .or_else(|| self.history_queries.as_mut()?.receive_response().now_or_never()?)?;
         if !view.is_recovered
             && let LedgerResponse::Refused { error: error @ Error::Unavailable(_), .. } =
                 &mut response
@@ -71,6 +84,7 @@ impl SessionDriver {
         match &mut response {
             LedgerResponse::Status { status, .. } => {
                 status.lagging_voters = self.node.get_consensus_status().lagging_voters;
+                status.archive = self.node.find_archive_status();
             }
             LedgerResponse::Answer { .. } => drop(metrics.answers.inc()),
             LedgerResponse::Refused { error, .. } => {
@@ -103,9 +117,11 @@ impl SessionDriver {
         self.release_view();
         let timeout = self.session.get_deadline().map(|deadline| deadline - read_clock());
         let response = async { self.responses.as_mut()?.recv().await };
+        let page = async { self.history_queries.as_mut()?.receive_response().await };
         tokio::select! {
             biased;
             Some(response) = response => self.session.handle_response(response),
+            Some(response) = page => self.session.handle_response(response),
             Some((batch, index)) = self.read_indexes.next() => {
                 self.session.handle_read_index(batch, index);
             }

@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{DelegationNumber, Error, Height, PrincipalId, Version};
+use crate::limits::MAX_KEY_BYTES;
+use crate::{DelegationNumber, Error, Height, PrincipalId, Version, check_key, check_limit};
 
 /// A page ends with the change that brings it to this size.
 pub const MAX_HISTORY_PAGE_BYTES: usize = 1024 * 1024;
@@ -109,6 +110,34 @@ pub enum HistoryQuery {
     Key { key: String, after_height: Option<Height>, limit: u32 },
 }
 
+impl HistoryQuery {
+    /// Returns the height after which the changes start, or that of the view.
+    pub fn get_height(&self) -> Option<Height> {
+        match *self {
+            Self::Changes { after_height, .. } => Some(after_height),
+            Self::Records { height, .. } | Self::Key { after_height: height, .. } => height,
+        }
+    }
+
+    pub fn check_fields(&self) -> Result<(), Error> {
+        let limit = match self {
+            Self::Changes { prefix, after_key, limit, .. }
+            | Self::Records { prefix, after_key, limit, .. } => {
+                check_limit("the prefix's size in bytes", prefix.len(), MAX_KEY_BYTES)?;
+                after_key.as_deref().map_or(Ok(()), check_key).map(|()| *limit)?
+            }
+            Self::Key { key, limit, .. } => check_key(key).map(|()| *limit)?,
+        };
+        match self {
+            _ if limit == 0 => Err(Error::Invalid("limit must not be 0".to_owned())),
+            Self::Records { height: None, after_key: Some(_), .. } => Err(Error::Invalid(
+                "a later page of the settled view needs the height of the first".to_owned(),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// The height of its answer is the archive's last one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangePage {
@@ -127,6 +156,8 @@ pub struct ChangePage {
 pub struct ArchiveStatus {
     /// False while it loads the settled view, or copies what it lacks from another archive.
     pub is_serving: bool,
+    /// Its history does not reach its node's blocks, so only a copy or a new start can continue it.
+    pub lacks_history: bool,
     /// It has the settled view at this height and every change from there through `height`. Both
     /// are `None` while it has no history.
     pub oldest_height: Option<Height>,

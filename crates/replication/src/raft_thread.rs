@@ -50,6 +50,7 @@ pub(crate) enum Input {
     SnapshotFetched(Option<Box<(WrittenSnapshot, SnapshotReader)>>),
     /// With the number of restores that preceded its state.
     SetRestartPoint(WrittenSnapshot, u64),
+    SetArchivedIndex(LogIndex),
     TransferLeadership(Option<NodeIndex>),
     Failure(io::Error),
     Stop,
@@ -213,6 +214,7 @@ impl RaftThread {
                     snapshot.decline();
                 }
             }
+            Input::SetArchivedIndex(index) => consensus.set_archived_index(index),
             Input::TransferLeadership(target) => {
                 let has_started = consensus.transfer_leadership(now, target);
                 tracing::info!(?target, has_started, "a leadership transfer was requested");

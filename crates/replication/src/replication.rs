@@ -256,6 +256,11 @@ impl Replication {
         self.versions.list_peers()
     }
 
+    /// See `Consensus::set_archived_index`.
+    pub fn set_archived_index(&self, index: LogIndex) {
+        self.inputs.send(Input::SetArchivedIndex(index));
+    }
+
     /// See `Consensus::transfer_leadership`. `get_status` shows the outcome.
     pub fn transfer_leadership(&self, target: Option<NodeIndex>) {
         self.inputs.send(Input::TransferLeadership(target));

@@ -467,6 +467,7 @@ impl LedgerNode {
                 let snapshot = PendingSnapshot(snapshot, Some(Box::new(state.to_records_only())));
                 self.schedule_task(context, 0..3_000_000, NodeTask::WriteSnapshot(snapshot));
             }
+            Output::Confirmed(_, block) => context.checker.check_confirmed_block(&block),
             Output::Diverged => {
                 let process = self.process;
                 assert!(self.injected_count > 0, "agreement: node {process} has diverged");

@@ -38,7 +38,7 @@ fn create_keyspace_options() -> KeyspaceCreateOptions {
 
 /// fjall writes the checksum of each list of tables, but does not verify it. It also deletes the
 /// tables that a corrupt list omits.
-fn verify_manifests(directory: &Path) -> io::Result<()> {
+pub fn verify_manifests(directory: &Path) -> io::Result<()> {
     for keyspace in fs::read_dir(directory.join("keyspaces"))? {
         let path = keyspace?.path();
         let current = fs::read(path.join("current"))?;

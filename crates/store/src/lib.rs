@@ -19,8 +19,10 @@ use leasehold_protocol::Height;
 
 use self::database::Database;
 pub use self::database::MAX_OPEN_FILES;
+pub use self::database::verify_manifests;
 pub use self::directory::StoreDirectory;
-use self::errors::{add_directory, convert_read_error, create_corruption_error};
+pub use self::errors::convert_read_error;
+use self::errors::{add_directory, create_corruption_error};
 
 const FORMAT_VERSION: u8 = 1;
 /// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not

@@ -14,10 +14,11 @@ use leasehold_deployment::{
 };
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
-use leasehold_protocol::{NodeRole, StateHash};
+use leasehold_protocol::{Height, NodeRole, StateHash, create_no_archive_error};
 
 use super::ProfileArguments;
-use super::nodes::{ConnectedNode, connect_to_nodes, take_named_node};
+use super::nodes::{ConnectedNode, connect_to_addresses, take_named_node};
+use super::past_backup::replay_stream;
 use super::pending_backup::PendingBackup;
 use crate::init::{DeploymentArguments, print_principal_commands};
 
@@ -32,6 +33,9 @@ pub struct BackupArguments {
     /// The ledger node that writes the backup [default: a replica, else a follower].
     #[arg(long = "from", value_name = "NAME")]
     source: Option<String>,
+    /// Saves the state as of this past height, from an archive's snapshot and blocks.
+    #[arg(long)]
+    height: Option<Height>,
     #[command(flatten)]
     profile: ProfileArguments,
 }
@@ -52,7 +56,12 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     let mut backup = PendingBackup::create(&arguments.file)?;
     let profile = arguments.profile.load_profile()?;
     let connector = profile.create_connector()?;
-    let mut nodes = connect_to_nodes(&profile, &connector).await?;
+    let addresses = match arguments.height {
+        Some(_) => profile.archives.clone(),
+        None => profile.list_ledger_addresses(),
+    };
+    ensure!(!addresses.is_empty(), create_no_archive_error(&[]));
+    let mut nodes = connect_to_addresses(&addresses, &profile, &connector).await?;
     let preference =
         [NodeRole::Replica, NodeRole::Follower, NodeRole::Leader, NodeRole::Recovering];
     nodes.sort_by_key(|ConnectedNode { status, .. }| {
@@ -66,7 +75,18 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
         let name = names.pop().expect("the last name's error is returned");
         let download = async {
             let node = take_named_node(&mut nodes, &name)?;
-            let expected_hash = download_state(node, &profile, &mut backup.file).await?;
+            let expected_hash = match arguments.height {
+                None => {
+                    download_state(node, &profile, NodeOperation::Backup, &mut backup.file).await?
+                }
+                Some(height) => {
+                    let mut stream = backup.create_scratch_file()?;
+                    let operation = NodeOperation::BackupAtHeight(height);
+                    let hash = download_state(node, &profile, operation, &mut stream).await?;
+                    replay_stream(stream, &mut backup).context("cannot replay the blocks")?;
+                    hash
+                }
+            };
             let height = backup.verify_state(expected_hash).with_context(|| {
                 format!("the state from {name} fails the verification; its memory may be faulty")
             })?;
@@ -83,7 +103,7 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
         }
         backup = PendingBackup::create(&arguments.file)?;
         // The other connections have been idle, and may have been closed.
-        nodes = connect_to_nodes(&profile, &connector).await?;
+        nodes = connect_to_addresses(&addresses, &profile, &connector).await?;
     }
 }
 
@@ -114,10 +134,11 @@ pub fn save_offline_backup(config: &LedgerConfig, path: &Path) -> Result<()> {
 async fn download_state(
     mut source: ConnectedNode,
     profile: &Profile,
+    operation: NodeOperation,
     output: &mut impl Write,
 ) -> Result<StateHash> {
     source.connection.set_idle_timeout(IDLE_TIMEOUT);
-    let mut response = source.start_operation(profile, NodeOperation::Backup).await?;
+    let mut response = source.start_operation(profile, operation).await?;
     loop {
         match response {
             LedgerResponse::BackupChunk { bytes, .. } => {

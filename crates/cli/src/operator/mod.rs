@@ -3,6 +3,7 @@
 mod backup;
 mod keys;
 mod nodes;
+mod past_backup;
 mod pending_backup;
 mod principals;
 mod upgrade;

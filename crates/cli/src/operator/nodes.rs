@@ -46,12 +46,20 @@ impl ConnectedNode {
     }
 }
 
-/// Returns the nodes that answer, or the first node's error if none does.
+/// Connects to the voters and the replicas.
 pub async fn connect_to_nodes(
     profile: &Profile,
     connector: &Connector,
 ) -> Result<Vec<ConnectedNode>> {
-    let addresses = profile.list_ledger_addresses();
+    connect_to_addresses(&profile.list_ledger_addresses(), profile, connector).await
+}
+
+/// Returns the nodes that answer, or the first node's error if none does.
+pub async fn connect_to_addresses(
+    addresses: &[String],
+    profile: &Profile,
+    connector: &Connector,
+) -> Result<Vec<ConnectedNode>> {
     let attempts = addresses.iter().map(async |address| {
         connector.wait_for_lookup(address).await;
         limit_duration(STATUS_TIMEOUT, async move {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use leasehold_ledger_state::State;
 use leasehold_protocol::{Height, StateHash};
 use rustix::fs::{AtFlags, CWD, linkat};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 
 pub(super) struct PendingBackup {
     pub file: File,
@@ -38,6 +38,21 @@ impl PendingBackup {
         let hash = state.get_hash();
         ensure!(hash == expected_hash, "the backup has state hash {hash}, not {expected_hash}");
         Ok(state.get_height())
+    }
+
+    /// Returns another file without a name, on the same file system.
+    pub fn create_scratch_file(&self) -> io::Result<File> {
+        tempfile::tempfile_in(&self.directory)
+    }
+
+    /// Returns a private directory on the same file system, which outlives this process in no case.
+    pub fn create_scratch_directory(&self) -> io::Result<(TempDir, impl Sized + use<>)> {
+        let permissions = Permissions::from_mode(0o700);
+        let directory =
+            tempfile::Builder::new().permissions(permissions).tempdir_in(&self.directory)?;
+        // A host without a shell still gets its backup.
+        let remover = FileRemover::spawn(directory.path());
+        Ok((directory, remover))
     }
 
     pub fn save_file(mut self, height: Height, hash: StateHash, source: &str) -> Result<()> {
@@ -73,13 +88,13 @@ impl PendingBackup {
     }
 }
 
-/// A process that removes a file when its input ends. Unlike a destructor or a signal handler, that
+/// A process that removes a file or a directory when its input ends. Unlike a destructor or a signal handler, that
 /// also follows SIGKILL.
 struct FileRemover(Child);
 
 impl FileRemover {
     fn spawn(path: &Path) -> io::Result<Self> {
-        let script = r#"trap '' HUP INT TERM; read -r line; rm -f -- "$0""#;
+        let script = r#"trap '' HUP INT TERM; read -r line; rm -rf -- "$0""#;
         let mut command = Command::new("sh");
         command.args(["-c", script]).arg(path).stdin(Stdio::piped()).process_group(0);
         command.spawn().map(Self)

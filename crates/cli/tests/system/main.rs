@@ -4,6 +4,7 @@
 //! repeat the same faults at full size.
 
 mod agreement;
+mod archives;
 mod bad_input;
 mod checkpoints;
 mod command_line;

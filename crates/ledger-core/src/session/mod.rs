@@ -190,6 +190,11 @@ impl Session {
         self.responses.extend(result.err().map(|error| LedgerResponse::Refused { id, error }));
     }
 
+    /// For a request that the driver answers itself, so that its token does not apply to the next.
+    pub fn discard_token(&mut self) {
+        self.next_token = None;
+    }
+
     /// Takes an `Output::Respond` of the sequencer.
     pub fn handle_response(&mut self, response: LedgerResponse) {
         if let LedgerResponse::Receipt { id, .. }

@@ -341,6 +341,7 @@ impl Node {
                 Output::Preview(data) => self.previews.push(data),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),
+                Output::Confirmed(..) => {}
                 Output::Diverged => self.has_diverged = true,
                 Output::SetRestartPoint(position) => self.restart_points.push(position),
             }

@@ -172,6 +172,7 @@ pub(super) async fn check_health() -> &'static str {
 pub(super) async fn check_readiness(State(server): Shared) -> ApiResult<&'static str> {
     server.node.find_recovery_error().map_or(Ok(()), Err)?;
     server.get_recovered_height()?;
+    server.node.check_archive_serving()?;
     if server.node.get_status().leader.is_none() {
         return Err(Error::Unavailable("this node knows no leader".to_owned()).into());
     }

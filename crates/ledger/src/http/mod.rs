@@ -4,6 +4,7 @@ mod activity;
 mod caller;
 mod chain;
 mod chain_guard;
+mod changes;
 mod connection;
 mod dashboard;
 mod delegations;
@@ -83,11 +84,15 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(streams::watch_records))
         .routes(routes!(streams::watch_delegation))
         .routes(routes!(streams::watch_outcomes))
+        .routes(routes!(changes::watch_changes))
         // A layer applies to the routes before it.
         .layer(from_fn(streams::keep_reconnecting))
         .routes(routes!(records::get_records))
         .routes(routes!(records::read_records))
         .routes(routes!(records::list_records))
+        .routes(routes!(changes::get_history))
+        .routes(routes!(changes::list_changes))
+        .routes(routes!(changes::list_settled_records))
         .routes(routes!(delegations::list_delegations))
         .routes(routes!(delegations::find_delegation))
         .routes(routes!(delegations::find_holder))

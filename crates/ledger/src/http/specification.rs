@@ -1,6 +1,6 @@
 //! The parts of the OpenAPI specification that no single handler declares.
 
-use leasehold_api::{ErrorResponse, WatchEvent};
+use leasehold_api::{ChangeEvent, ErrorResponse, WatchEvent};
 use serde_json::Value;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
@@ -13,7 +13,7 @@ const DESCRIPTION: &str = "Reads are public, except those of private records, wh
     the SDKs.";
 
 #[derive(OpenApi)]
-#[openapi(info(title = "Leasehold ledger API", description = DESCRIPTION), components(schemas(ErrorResponse, WatchEvent)))]
+#[openapi(info(title = "Leasehold ledger API", description = DESCRIPTION), components(schemas(ChangeEvent, ErrorResponse, WatchEvent)))]
 struct Specification;
 
 const ERROR_STATUSES: [(&str, &str); 7] = [

@@ -44,9 +44,9 @@ const RECONNECT_MS: Range<u32> = 500..1500;
 #[into_params(parameter_in = Query)]
 pub(super) struct PrefixParameters {
     /// The default matches every key.
-    prefix: Option<String>,
+    pub prefix: Option<String>,
     /// Starts after this height, such as that of a read. The default is the node's height.
-    after: Option<u64>,
+    pub after: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -70,7 +70,7 @@ pub(super) struct FeedParameters {
 /// One event of a stream, as `EventSource` delivers it.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it describes the fields that `append_event` writes")]
-struct ServerSentEvent {
+pub(super) struct ServerSentEvent {
     /// `block`, `outcome` or `error`. An event without it only advances the ID.
     event: Option<String>,
     /// A height or a cursor, from which `Last-Event-ID` resumes.
@@ -179,7 +179,7 @@ pub(super) async fn watch_outcomes(
 }
 
 /// `EventSource` sends this header with the original URL when it reconnects.
-fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Error> {
+pub(super) fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Error> {
     let Some(value) = headers.get(LAST_EVENT_ID) else { return Ok(None) };
     let id = value.to_str().ok().and_then(|text| text.parse().ok());
     id.map(Some).ok_or_else(|| Error::Invalid(format!("Last-Event-ID {value:?} is not a number")))
@@ -193,7 +193,7 @@ fn append_event(output: &mut Vec<u8>, name: &str, id: Option<u64>, data: &impl S
     output.extend(b"\n\n");
 }
 
-async fn respond_with_events(
+pub(super) async fn respond_with_events(
     server: Arc<Server>,
     start_id: u64,
     events: impl Stream<Item = ApiResult<Bytes>> + Send + 'static,

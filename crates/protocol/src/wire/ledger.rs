@@ -158,7 +158,8 @@ pub enum NodeOperation {
     TransferLeadership(Option<NodeIndex>),
     /// Sends the serialized state in `BackupChunk`s. It has every block that had committed.
     Backup,
-    /// As `Backup`, from an archive, with the state at this height.
+    /// An archive sends a snapshot and the blocks up to this height in `BackupChunk`s, and then the
+    /// hash of that state.
     BackupAtHeight(Height),
 }
 

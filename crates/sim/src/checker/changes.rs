@@ -11,9 +11,11 @@ use leasehold_protocol::{
     Answer, Change, ChangeCause, DelegationNumber, KeyList, Query, StateHash, Version,
 };
 
+type Value = (Vec<u8>, Version);
+
 #[derive(Clone, Debug, PartialEq)]
 struct Record {
-    value: Option<(Vec<u8>, Version)>,
+    value: Option<Value>,
     /// An origin.
     lock: Option<DelegationNumber>,
     held_credit: u64,
@@ -93,9 +95,7 @@ fn find_members(state: &State, origin: DelegationNumber) -> Option<(u32, BTreeSe
     Some((checkpoint.addition_count, keys.map(str::to_owned).collect()))
 }
 
-fn group_values(
-    records: &RecordMap,
-) -> BTreeMap<DelegationNumber, Vec<(&str, &(Vec<u8>, Version))>> {
+fn group_values(records: &RecordMap) -> BTreeMap<DelegationNumber, Vec<(&str, &Value)>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for (key, record) in records {
         if let (Some(origin), Some(value)) = (record.lock, &record.value) {

@@ -154,6 +154,13 @@ impl Checker {
         );
     }
 
+    /// An archive would store `block`.
+    pub fn check_confirmed_block(&self, block: &BlockRecord) {
+        let [hash, agreed_hash] =
+            [block, self.get_block(block.height)].map(|block| block.effects.get_state().get_hash());
+        assert_eq!(hash, agreed_hash, "P8: block {} is confirmed with another state", block.height);
+    }
+
     fn check_budget(&self, block: &BlockRecord) {
         let budget = self.genesis.get_parameters().budget;
         let mut write_count = 0;

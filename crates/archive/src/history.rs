@@ -1,0 +1,184 @@
+//! The settled view at one height and every change since, without a hole.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use leasehold_ledger_state::SettledView;
+use leasehold_protocol::{ChainId, Change, ChangeBlock, ChangePage, Error, Height, HistoryQuery};
+
+use crate::change_log::ChangeLog;
+use crate::files::{create_corruption_error, sync_directory};
+use crate::height_log::HeightLog;
+use crate::key_index::{Bounds, KeyIndex};
+
+const LOG_DIRECTORY: &str = "changes";
+const INDEX_DIRECTORY: &str = "index";
+
+/// One thread changes it, and any thread reads it.
+pub struct History {
+    log: ChangeLog,
+    index: KeyIndex,
+    chain_id: ChainId,
+    max_bytes: u64,
+    /// Rises before the data of a height is removed, so a reader checks it after its read.
+    oldest_height: AtomicU64,
+    /// The log has at most one more block.
+    indexed_height: AtomicU64,
+}
+
+impl History {
+    /// `write_records` passes the settled view at `height` to its argument, in key order.
+    pub fn create(
+        directory: &Path,
+        (chain_id, height): (ChainId, Height),
+        write_records: impl FnOnce(&mut dyn FnMut(Change) -> io::Result<()>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        HeightLog::create(&directory.join(LOG_DIRECTORY), height + 1)?;
+        KeyIndex::create(&directory.join(INDEX_DIRECTORY), (chain_id, height), write_records)?;
+        sync_directory(directory)
+    }
+
+    /// An index that is ahead of the log is right, because the lost blocks will have the same changes.
+    pub fn open(directory: &Path, chain_id: ChainId, max_bytes: u64) -> io::Result<Self> {
+        let log = HeightLog::open(&directory.join(LOG_DIRECTORY), max_bytes)?;
+        let (index, bounds) = KeyIndex::open(&directory.join(INDEX_DIRECTORY))?;
+        if bounds.chain_id != chain_id {
+            let message = format!("it is of chain {}, not {chain_id}", bounds.chain_id);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let (first_height, last_height) = (log.get_first_height(), log.get_last_height());
+        if !(first_height - 1..=last_height).contains(&bounds.oldest_height) {
+            return Err(create_corruption_error(format!(
+                "its index starts at height {}, and its log has {first_height} to {last_height}",
+                bounds.oldest_height
+            )));
+        }
+        let history = Self {
+            log: ChangeLog(log),
+            index,
+            chain_id,
+            max_bytes,
+            oldest_height: bounds.oldest_height.0.into(),
+            indexed_height: bounds.last_height.min(last_height).0.into(),
+        };
+        for height in (history.get_indexed_height() + 1).iterate_through(last_height) {
+            history.index_block(&history.log.read_block(height)?)?;
+        }
+        Ok(history)
+    }
+
+    pub fn get_oldest_height(&self) -> Height {
+        Height(self.oldest_height.load(Ordering::SeqCst))
+    }
+
+    pub fn get_last_height(&self) -> Height {
+        self.log.0.get_last_height()
+    }
+
+    pub fn get_indexed_height(&self) -> Height {
+        Height(self.indexed_height.load(Ordering::SeqCst))
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.log.0.get_byte_count()
+    }
+
+    /// Consumers get the block at once. `index_block` must follow.
+    pub fn append_block(&self, block: &ChangeBlock) -> io::Result<()> {
+        self.log.append_block(block)
+    }
+
+    pub fn index_block(&self, block: &ChangeBlock) -> io::Result<()> {
+        let (chain_id, oldest_height) = (self.chain_id, self.get_oldest_height());
+        self.index
+            .insert_block(block, Bounds { chain_id, oldest_height, last_height: block.height })?;
+        self.indexed_height.store(block.height.0, Ordering::SeqCst);
+        Ok(())
+    }
+
+    pub fn sync_blocks(&self) -> io::Result<()> {
+        self.log.0.sync_entries()
+    }
+
+    /// Drops the blocks that precede the last `retained_count` or exceed the byte limit, until it has
+    /// dropped `max_change_count` changes. All blocks must be synced.
+    pub fn expire_blocks(&self, retained_count: u64, max_change_count: usize) -> io::Result<()> {
+        let last_height = self.get_indexed_height();
+        let excess_end = self.log.0.find_excess_end(self.max_bytes);
+        let end = last_height.saturating_sub(retained_count).max(excess_end);
+        let mut change_count = 0;
+        while self.get_oldest_height() < end && change_count < max_change_count {
+            let block = self.log.read_block(self.get_oldest_height() + 1)?;
+            self.oldest_height.store(block.height.0, Ordering::SeqCst);
+            let bounds =
+                Bounds { chain_id: self.chain_id, oldest_height: block.height, last_height };
+            self.index.expire_block(&block, bounds)?;
+            change_count += 1 + block.changes.len();
+        }
+        if self.log.0.has_segment_through(self.get_oldest_height()) {
+            self.index.sync_batches()?;
+            self.log.0.remove_entries_through(self.get_oldest_height())?;
+        }
+        Ok(())
+    }
+
+    /// Also returns the last height that the page could have. The inner error is a refusal.
+    pub fn answer_query(
+        &self,
+        query: &HistoryQuery,
+    ) -> io::Result<Result<(Height, ChangePage), Error>> {
+        let last_height = match query {
+            HistoryQuery::Changes { .. } => self.get_last_height(),
+            _ => self.get_indexed_height(),
+        };
+        loop {
+            let oldest_height = self.get_oldest_height();
+            let height = match *query {
+                HistoryQuery::Records { height: None, .. } => last_height,
+                _ => query.get_height().unwrap_or(oldest_height),
+            };
+            if height < oldest_height {
+                return Ok(Err(Error::Gap { oldest: oldest_height.0 }));
+            }
+            if height > last_height {
+                let message = format!("this archive is at height {last_height}, below {height}");
+                return Ok(Err(Error::Unavailable(message)));
+            }
+            let page = match *query {
+                HistoryQuery::Changes { ref prefix, ref after_key, limit, .. } => {
+                    self.log.read_page(prefix, (height, after_key.as_deref()), last_height, limit)
+                }
+                HistoryQuery::Records { ref prefix, ref after_key, limit, .. } => {
+                    self.index.read_view(prefix, height, after_key.as_deref(), limit)
+                }
+                HistoryQuery::Key { ref key, limit, .. } => {
+                    self.index.read_key_history(key, height, last_height, limit)
+                }
+            };
+            if self.get_oldest_height() <= height {
+                return Ok(Ok((last_height, ChangePage { oldest_height, ..page? })));
+            }
+        }
+    }
+}
+
+impl SettledView for History {
+    fn find_record(&self, key: &str) -> io::Result<Option<Change>> {
+        self.index.find_record(key, self.get_indexed_height())
+    }
+
+    fn list_keys(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let (mut keys, mut after_key) = (Vec::new(), None);
+        loop {
+            let height = self.get_indexed_height();
+            let page = self.index.read_view(prefix, height, after_key.as_deref(), u32::MAX)?;
+            let records = page.blocks.into_iter().flat_map(|block| block.changes);
+            keys.extend(records.map(|record| record.key));
+            after_key = page.next_key;
+            if after_key.is_none() {
+                return Ok(keys);
+            }
+        }
+    }
+}

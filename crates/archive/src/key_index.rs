@@ -1,0 +1,398 @@
+//! The changes by key, and the settled view at the oldest height, in one fjall keyspace.
+//!
+//! An entry's key is a record's key and a descending height. The oldest view has height 0. So the
+//! settled view at any retained height is each key's first entry that is not later, and the expiry
+//! of a block moves its entries to height 0 without a read.
+//!
+//! The index is not synced with each block: the change log repeats what a crash has lost.
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{io, thread};
+
+use crossbeam_channel::{RecvTimeoutError, Sender};
+use fjall::config::FilterPolicy;
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, UserValue};
+use leasehold_protocol::wire::encode_value;
+use leasehold_protocol::{
+    ChainId, Change, ChangeBlock, ChangeCause, ChangePage, DelegationNumber, Height, PrincipalId,
+    Version,
+};
+use leasehold_store::{convert_read_error, verify_manifests};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FORMAT_VERSION, check_format_version, create_corruption_error, decode_stored};
+use crate::page::PageBuilder;
+
+const KEYSPACE_NAME: &str = "changes";
+/// Follows all other keys. Its value is `FORMAT_VERSION` and the [`Bounds`].
+const BOUNDS_KEY: &[u8] = &[0xff];
+/// Sorts before every encoded byte of a record's key.
+const KEY_TERMINATOR: u8 = 0;
+const CACHE_BYTES: u64 = 256 * 1024 * 1024;
+const MAX_OPEN_TABLES: usize = 200;
+/// Of a whole archive, with its segments, snapshots and readers.
+pub const MAX_OPEN_FILES: usize = MAX_OPEN_TABLES + 100;
+/// A seek takes about as long as passing over this many entries.
+const MAX_SKIPPED_ENTRIES: usize = 32;
+/// A page of the settled view ends after this many keys, even if all of them are absent.
+const MAX_SCANNED_KEYS: usize = 32 * 1024;
+const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
+/// More unwritten memtables, or more uncompacted runs, delay the next block.
+const MAX_SEALED_MEMTABLES: usize = 2;
+const MAX_RUNS: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Bounds {
+    pub chain_id: ChainId,
+    /// That of the view at height 0 of the index.
+    pub oldest_height: Height,
+    pub last_height: Height,
+}
+
+/// A change without its key.
+#[derive(Serialize, Deserialize)]
+pub struct StoredChange<'a> {
+    sealed_unix_ms: u64,
+    #[serde(serialize_with = "serialize_value")]
+    value: Option<&'a [u8]>,
+    version: Option<Version>,
+    delegation: Option<DelegationNumber>,
+    held_credit: u64,
+    cause: ChangeCause,
+    principal: Option<PrincipalId>,
+}
+
+pub struct KeyIndex {
+    keyspace: Keyspace,
+    database: Database,
+    /// Dropping the sender stops the thread.
+    compactor: Option<(Sender<()>, thread::JoinHandle<()>)>,
+    compaction_error: Arc<OnceLock<io::Error>>,
+}
+
+/// A slice would be serialized byte by byte.
+fn serialize_value<S: serde::Serializer>(
+    value: &Option<&[u8]>,
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    value.map(bytes::Bytes::copy_from_slice).serialize(output)
+}
+
+/// UTF-8 has no byte above 0xf4, so this keeps the order and frees `KEY_TERMINATOR`.
+fn encode_prefix(prefix: &str) -> Vec<u8> {
+    let mut encoding = Vec::with_capacity(prefix.len() + 9);
+    encoding.extend(prefix.bytes().map(|byte| byte + 1));
+    encoding
+}
+
+pub fn encode_key(key: &str, height: Height) -> Vec<u8> {
+    let mut encoding = encode_prefix(key);
+    encoding.push(KEY_TERMINATOR);
+    encoding.extend((!height.0).to_be_bytes());
+    encoding
+}
+
+/// Returns the encoded key of the record, and the height.
+fn split_key(encoding: &[u8]) -> io::Result<(&[u8], Height)> {
+    match encoding.split_last_chunk() {
+        Some(([key @ .., KEY_TERMINATOR], &height)) => {
+            Ok((key, Height(!u64::from_be_bytes(height))))
+        }
+        _ => Err(create_corruption_error(format!("the index has the key {encoding:02x?}"))),
+    }
+}
+
+fn decode_key(encoding: &[u8]) -> io::Result<String> {
+    let bytes = encoding.iter().map(|byte| byte.wrapping_sub(1));
+    String::from_utf8(bytes.collect()).map_err(create_corruption_error)
+}
+
+pub fn encode_change(sealed_unix_ms: u64, change: &Change) -> Vec<u8> {
+    let &Change { ref value, version, delegation, held_credit, cause, principal, .. } = change;
+    let value = value.as_deref();
+    encode_value(&StoredChange {
+        sealed_unix_ms,
+        value,
+        version,
+        delegation,
+        held_credit,
+        cause,
+        principal,
+    })
+}
+
+/// Also returns the time of the seal.
+fn decode_change(key: String, encoding: &[u8]) -> io::Result<(u64, Change)> {
+    let StoredChange { sealed_unix_ms, value, version, delegation, held_credit, cause, principal } =
+        decode_stored(encoding)?;
+    let value = value.map(bytes::Bytes::copy_from_slice);
+    Ok((sealed_unix_ms, Change { key, value, version, delegation, held_credit, cause, principal }))
+}
+
+fn encode_bounds(bounds: Bounds) -> Vec<u8> {
+    encode_value(&(FORMAT_VERSION, bounds))
+}
+
+/// fjall's one worker writes the memtables. A second one would spin while the first compacts. Its
+/// write stalls would never end after the worker has failed, so `wait_for_compaction` replaces them.
+fn open_keyspace(directory: &Path) -> io::Result<(Database, Keyspace)> {
+    let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
+    let builder = builder.disable_write_stalls(true).max_cached_files(Some(MAX_OPEN_TABLES));
+    let database = builder.open().map_err(convert_read_error)?;
+    // Every read is a range, which uses no filter.
+    let create_options =
+        || KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled());
+    let keyspace = database.keyspace(KEYSPACE_NAME, create_options).map_err(convert_read_error)?;
+    Ok((database, keyspace))
+}
+
+impl KeyIndex {
+    /// `write_records` passes the settled view at `height` to its argument, in key order.
+    pub fn create(
+        directory: &Path,
+        (chain_id, height): (ChainId, Height),
+        write_records: impl FnOnce(&mut dyn FnMut(Change) -> io::Result<()>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (_database, keyspace) = open_keyspace(directory)?;
+        let mut ingestion = keyspace.start_ingestion().map_err(convert_read_error)?;
+        let mut previous_key = String::new();
+        write_records(&mut |record| {
+            // fjall would panic.
+            if record.key <= previous_key {
+                let message = format!("the key {:?} does not follow {previous_key:?}", record.key);
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+            }
+            let entry = (encode_key(&record.key, Height::ZERO), encode_change(0, &record));
+            previous_key = record.key;
+            ingestion.write(entry.0, entry.1).map_err(convert_read_error)
+        })?;
+        let bounds = Bounds { chain_id, oldest_height: height, last_height: height };
+        ingestion.write(BOUNDS_KEY, encode_bounds(bounds)).map_err(convert_read_error)?;
+        ingestion.finish().map_err(convert_read_error)
+    }
+
+    pub fn open(directory: &Path) -> io::Result<(Self, Bounds)> {
+        verify_manifests(directory).map_err(convert_read_error)?;
+        let (database, keyspace) = open_keyspace(directory)?;
+        let value = keyspace.get(BOUNDS_KEY).map_err(convert_read_error)?;
+        let (&version, bounds) = (value.as_deref().and_then(<[u8]>::split_first))
+            .ok_or_else(|| create_corruption_error("the index lacks its heights"))?;
+        check_format_version(version)?;
+        let bounds = decode_stored(bounds)?;
+
+        let (stop_sender, stop) = crossbeam_channel::bounded(0);
+        let compaction_error = Arc::new(OnceLock::new());
+        let (compacted, error_slot) = (keyspace.clone(), compaction_error.clone());
+        // The worker takes one step for each memtable, however many are due.
+        let thread = thread::Builder::new().name("compactor".to_owned()).spawn(move || {
+            let mut delay = Duration::ZERO;
+            while stop.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                let version_id = compacted.tree.current_version().id();
+                if let Err(error) = compacted.compact() {
+                    return drop(error_slot.set(convert_read_error(error)));
+                }
+                let is_idle = compacted.tree.current_version().id() == version_id;
+                delay = if is_idle { COMPACTION_INTERVAL } else { Duration::ZERO };
+            }
+        })?;
+        let compactor = Some((stop_sender, thread));
+        Ok((Self { keyspace, database, compactor, compaction_error }, bounds))
+    }
+
+    /// `bounds` are those after the insertion.
+    pub fn insert_block(&self, block: &ChangeBlock, bounds: Bounds) -> io::Result<()> {
+        let entries = block.changes.iter().map(|change| {
+            (
+                encode_key(&change.key, block.height),
+                Some(encode_change(block.sealed_unix_ms, change)),
+            )
+        });
+        self.write_batch(entries, bounds)
+    }
+
+    /// Applies `block`, the first one, to the oldest view.
+    pub fn expire_block(&self, block: &ChangeBlock, bounds: Bounds) -> io::Result<()> {
+        let entries = block.changes.iter().flat_map(|change| {
+            let record = (!change.is_removal()).then(|| encode_change(0, change));
+            let [old_key, key] =
+                [block.height, Height::ZERO].map(|height| encode_key(&change.key, height));
+            [(old_key, None), (key, record)]
+        });
+        self.write_batch(entries, bounds)
+    }
+
+    fn write_batch(
+        &self,
+        entries: impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
+        bounds: Bounds,
+    ) -> io::Result<()> {
+        self.wait_for_compaction()?;
+        let mut batch = self.database.batch();
+        for (key, value) in entries {
+            match value {
+                Some(value) => batch.insert(&self.keyspace, key, value),
+                None => batch.remove(&self.keyspace, key),
+            }
+        }
+        batch.insert(&self.keyspace, BOUNDS_KEY, encode_bounds(bounds));
+        batch.commit().map_err(convert_write_error)
+    }
+
+    fn wait_for_compaction(&self) -> io::Result<()> {
+        loop {
+            if let Some(error) = self.compaction_error.get() {
+                return Err(io::Error::new(
+                    error.kind(),
+                    format!("cannot compact the index: {error}"),
+                ));
+            }
+            if self.keyspace.sealed_memtable_count() <= MAX_SEALED_MEMTABLES
+                && self.keyspace.tree.l0_run_count() <= MAX_RUNS
+            {
+                return Ok(());
+            }
+            // This fails once the worker has.
+            self.database.persist(PersistMode::Buffer).map_err(convert_write_error)?;
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn sync_batches(&self) -> io::Result<()> {
+        self.database.persist(PersistMode::SyncData).map_err(convert_write_error)
+    }
+
+    /// Returns the key's last change up to `height`, unless that removed it.
+    pub fn find_record(&self, key: &str, height: Height) -> io::Result<Option<Change>> {
+        let range = encode_key(key, height)..=encode_key(key, Height::ZERO);
+        let Some(entry) = self.keyspace.range(range).next() else { return Ok(None) };
+        let (_, change) =
+            decode_change(key.to_owned(), &entry.value().map_err(convert_read_error)?)?;
+        Ok(Some(change).filter(|change| !change.is_removal()))
+    }
+
+    /// Answers `HistoryQuery::Key` from the blocks up to `last_height`.
+    pub fn read_key_history(
+        &self,
+        key: &str,
+        after_height: Height,
+        last_height: Height,
+        limit: u32,
+    ) -> io::Result<ChangePage> {
+        let (mut page, mut next_height) = (PageBuilder::new(limit), after_height);
+        let range = encode_key(key, last_height)..encode_key(key, after_height.min(last_height));
+        for entry in self.keyspace.range(range).rev() {
+            if page.is_full() {
+                return Ok(page.finish(next_height, None));
+            }
+            let (stored_key, value) = entry.into_inner().map_err(convert_read_error)?;
+            let (sealed_unix_ms, change) = decode_change(key.to_owned(), &value)?;
+            (_, next_height) = split_key(&stored_key)?;
+            page.push_change(next_height, sealed_unix_ms, change);
+        }
+        Ok(page.finish(last_height, None))
+    }
+
+    /// Answers `HistoryQuery::Records`.
+    pub fn read_view(
+        &self,
+        prefix: &str,
+        height: Height,
+        after_key: Option<&str>,
+        limit: u32,
+    ) -> io::Result<ChangePage> {
+        let mut scan = ViewScan::new(&self.keyspace, prefix, height, after_key);
+        let (mut page, mut last_key) = (PageBuilder::new(limit), None);
+        for key_count in 0.. {
+            let Some((key, value)) = scan.read_next_key()? else { break };
+            let record = value.map(|value| decode_change(key.clone(), &value)).transpose()?;
+            let record = record.map(|(_, change)| change).filter(|change| !change.is_removal());
+            if (page.is_full() && record.is_some()) || key_count == MAX_SCANNED_KEYS {
+                // `last_key` may be absent, but a listing at a retained height has shown it.
+                return Ok(page.finish(height, last_key));
+            }
+            if let Some(record) = record {
+                let record = Change { cause: ChangeCause::Existing, principal: None, ..record };
+                page.push_change(height, 0, record);
+            }
+            last_key = Some(key);
+        }
+        Ok(page.finish(height, None))
+    }
+}
+
+/// A full disk poisons the database, and is no corruption.
+fn convert_write_error(error: fjall::Error) -> io::Error {
+    io::Error::other(format!("cannot write the index: {error}"))
+}
+
+impl Drop for KeyIndex {
+    fn drop(&mut self) {
+        let (stop_sender, thread) = self.compactor.take().expect("only this function takes it");
+        drop(stop_sender);
+        drop(thread.join());
+    }
+}
+
+/// Visits each key under a prefix once, and seeks past long runs of its other entries.
+struct ViewScan<'a> {
+    keyspace: &'a Keyspace,
+    height: Height,
+    end: Vec<u8>,
+    entries: fjall::Iter,
+    /// The first entry of the next key, if it has been read.
+    next_entry: Option<fjall::KvPair>,
+}
+
+impl<'a> ViewScan<'a> {
+    fn new(keyspace: &'a Keyspace, prefix: &str, height: Height, after_key: Option<&str>) -> Self {
+        // No encoded byte is as large, and `BOUNDS_KEY` is larger.
+        let end = [encode_prefix(prefix), vec![0xfe]].concat();
+        let start = match after_key.filter(|&key| key >= prefix) {
+            Some(key) => Bound::Excluded(encode_key(key, Height::ZERO).min(end.clone())),
+            None => Bound::Included(encode_prefix(prefix)),
+        };
+        let entries = keyspace.range((start, Bound::Included(end.clone())));
+        Self { keyspace, height, end, entries, next_entry: None }
+    }
+
+    fn read_entry(&mut self) -> io::Result<Option<fjall::KvPair>> {
+        let entry = self.entries.next().map(fjall::Guard::into_inner);
+        entry.transpose().map_err(convert_read_error)
+    }
+
+    /// Returns the key, and its last entry up to the height.
+    fn read_next_key(&mut self) -> io::Result<Option<(String, Option<UserValue>)>> {
+        let mut entry = match self.next_entry.take() {
+            Some(entry) => Some(entry),
+            None => self.read_entry()?,
+        };
+        let Some(first_key) = entry.as_ref().map(|(key, _)| key.clone()) else { return Ok(None) };
+        let (encoded_key, _) = split_key(&first_key)?;
+        let (key, mut found, mut skipped_count) = (decode_key(encoded_key)?, None, 0);
+        while let Some((stored_key, value)) = entry {
+            let (other_key, height) = split_key(&stored_key)?;
+            if other_key != encoded_key {
+                self.next_entry = Some((stored_key, value));
+                break;
+            }
+            if found.is_none() && height <= self.height {
+                found = Some(value);
+            } else {
+                skipped_count += 1;
+            }
+            if skipped_count == MAX_SKIPPED_ENTRIES {
+                let start = match found {
+                    Some(_) => Bound::Excluded(encode_key(&key, Height::ZERO)),
+                    None => Bound::Included(encode_key(&key, self.height)),
+                };
+                self.entries = self.keyspace.range((start, Bound::Included(self.end.clone())));
+                skipped_count = 0;
+            }
+            entry = self.read_entry()?;
+        }
+        Ok(Some((key, found)))
+    }
+}

@@ -1,0 +1,26 @@
+//! What an archive keeps on disk: the changes of the settled view, and recent blocks and snapshots.
+//!
+//! One thread runs the [`Archiver`], which stores the node's confirmed blocks or copies from another
+//! archive. Any thread reads through the [`Archive`]. An error of the kind `InvalidData` means that
+//! a file is corrupt.
+
+mod archive;
+mod archiver;
+mod blocks;
+mod change_log;
+mod copying;
+mod files;
+#[cfg(test)]
+mod format_test;
+mod height_log;
+mod history;
+mod key_index;
+mod page;
+mod recovery_stream;
+
+pub use archive::{Archive, Progress, Settings};
+pub use archiver::{Archiver, Input};
+pub use copying::Peer;
+pub use history::History;
+pub use key_index::MAX_OPEN_FILES;
+pub use recovery_stream::{RecoveryStream, read_recovery_stream};

@@ -1,0 +1,110 @@
+//! A ledger node's part in history: an archive stores and serves it, and a voter keeps its log for that.
+
+mod log_retention;
+mod metrics;
+mod peers;
+mod queries;
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use crossbeam_channel::Sender;
+use leasehold_archive::{Archive, Archiver, Input, Settings};
+use leasehold_config::LedgerConfig;
+use leasehold_consensus::LogIndex;
+use leasehold_ledger_core::BlockRecord;
+use leasehold_protocol::limits::count_blocks;
+use leasehold_protocol::{ArchiveStatus, ChainId, Error, create_no_archive_error};
+use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_log};
+pub(crate) use self::queries::HistoryQueries;
+use crate::NodeHandle;
+
+const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
+const DEFAULT_MAX_HISTORY_BYTES: u64 = 1 << 40;
+const DEFAULT_BLOCK_RETENTION: Duration = Duration::from_secs(6 * 3600);
+const DEFAULT_MAX_BLOCK_BYTES: u64 = 256 << 30;
+
+pub(crate) struct ArchiveHandle {
+    pub archive: Arc<Archive>,
+    inputs: Sender<Input>,
+    /// One permit for each thread that may read the disk.
+    readers: Arc<Semaphore>,
+}
+
+impl ArchiveHandle {
+    /// Returns `None` unless the node is an archive. Must be called inside a tokio runtime.
+    pub fn start(
+        config: &LedgerConfig,
+        chain_id: ChainId,
+        registry: &mut Registry,
+        report_failure: impl FnOnce(anyhow::Error) + Send + 'static,
+    ) -> anyhow::Result<Option<Self>> {
+        if !config.is_archive() {
+            return Ok(None);
+        }
+        let settings = Settings {
+            directory: config.data_dir.clone(),
+            chain_id,
+            history_blocks: count_blocks(
+                config.history_retention.unwrap_or(DEFAULT_HISTORY_RETENTION),
+            ),
+            max_history_bytes: config.max_history_bytes.unwrap_or(DEFAULT_MAX_HISTORY_BYTES),
+            retained_blocks: count_blocks(
+                config.block_retention.unwrap_or(DEFAULT_BLOCK_RETENTION),
+            ),
+            max_block_bytes: config.max_block_bytes.unwrap_or(DEFAULT_MAX_BLOCK_BYTES),
+        };
+        let archive = Arc::new(Archive::open(settings).context("cannot open the archive")?);
+        registry.register_collector(Box::new(metrics::ArchiveMetrics(archive.clone())));
+        let peers = peers::create_peers(config, chain_id, Handle::current())?;
+        let (archiver, inputs) = Archiver::new(archive.clone(), config.index);
+        thread::Builder::new().name("archiver".to_owned()).spawn(move || {
+            archiver.run(peers).context("cannot write the archive").unwrap_or_else(report_failure);
+        })?;
+        let reader_count = (thread::available_parallelism()?.get() / 2).clamp(2, 16);
+        Ok(Some(Self { archive, inputs, readers: Arc::new(Semaphore::new(reader_count)) }))
+    }
+
+    /// Waits while the archiver is behind, so that it misses no block. No voter waits for this node.
+    pub fn store_block(&self, log_index: LogIndex, block: Arc<BlockRecord>) {
+        // The receiver is gone only if the node is stopping.
+        drop(self.inputs.send(Input::Block(log_index, block)));
+    }
+
+    /// Returns once the archiver holds no state.
+    pub fn release_states(&self) {
+        let (sender, released) = crossbeam_channel::bounded(0);
+        drop(self.inputs.send(Input::ReleaseStates(sender)));
+        _ = released.recv();
+    }
+}
+
+impl NodeHandle {
+    pub(crate) fn get_archive(&self) -> Result<&ArchiveHandle, Error> {
+        self.0.archive.as_ref().ok_or_else(|| {
+            let addresses = self.get_config().archives.iter().map(|archive| &*archive.address);
+            create_no_archive_error(&Vec::from_iter(addresses))
+        })
+    }
+
+    pub(crate) fn find_archive_status(&self) -> Option<ArchiveStatus> {
+        let status = self.0.archive.as_ref()?.archive.get_progress().status;
+        let is_serving = status.is_serving && self.get_view().is_recovered;
+        Some(ArchiveStatus { is_serving, ..status })
+    }
+
+    /// Fails on an archive that has yet to catch up.
+    pub(crate) fn check_archive_serving(&self) -> Result<(), Error> {
+        if self.find_archive_status().is_none_or(|status| status.is_serving) {
+            return Ok(());
+        }
+        let name = &self.get_config().name;
+        Err(Error::Unavailable(format!("{name} is loading or copying its history")))
+    }
+}

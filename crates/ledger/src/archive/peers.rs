@@ -1,0 +1,109 @@
+//! Requests to an archive, on its client address. Changes are public, so they need no key.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use leasehold_archive::Peer;
+use leasehold_config::{LedgerConfig, ReplicaAddress};
+use leasehold_net::{Connector, NodeIdentity};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::{
+    Answer, ArchiveStatus, ChainId, ChangePage, Consistency, Error, Height, HistoryQuery,
+    NodeIndex, Query,
+};
+use leasehold_rpc::{NodeConnection, limit_duration};
+use tokio::runtime::Handle;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits silence only, because a page can take any time on a slow link.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct ArchiveClient {
+    archive: ReplicaAddress,
+    chain_id: ChainId,
+    connector: Connector,
+    connection: Option<NodeConnection>,
+}
+
+/// For the archiver's thread.
+struct BlockingClient(ArchiveClient, Handle);
+
+/// Returns a client for each archive but this node.
+pub(super) fn create_clients(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+) -> io::Result<Vec<ArchiveClient>> {
+    let connector = config.create_peer_connector()?;
+    let others = config.archives.iter().filter(|archive| archive.index != config.index).cloned();
+    let create_client = |archive| ArchiveClient {
+        archive,
+        chain_id,
+        connector: connector.clone(),
+        connection: None,
+    };
+    Ok(others.map(create_client).collect())
+}
+
+pub(super) fn create_peers(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+    runtime: Handle,
+) -> io::Result<Vec<Box<dyn Peer>>> {
+    let clients = create_clients(config, chain_id)?.into_iter();
+    Ok(clients.map(|client| Box::new(BlockingClient(client, runtime.clone())) as _).collect())
+}
+
+impl ArchiveClient {
+    /// Any failure closes the connection, and the next request opens another.
+    async fn send_request(&mut self, request: LedgerRequest) -> anyhow::Result<LedgerResponse> {
+        let connect = async {
+            let identity = NodeIdentity::Ledger(self.archive.index);
+            let stream = self.connector.connect_to_node(&self.archive.address, identity).await?;
+            NodeConnection::from_stream(stream, self.chain_id).await
+        };
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => limit_duration(CONNECT_TIMEOUT, connect).await?,
+        };
+        connection.set_idle_timeout(IDLE_TIMEOUT);
+        let response = connection.send_request(&request).await?;
+        self.connection = Some(connection);
+        Ok(response)
+    }
+
+    pub async fn fetch_status(&mut self) -> anyhow::Result<ArchiveStatus> {
+        match self.send_request(LedgerRequest::Status { id: 0 }).await? {
+            LedgerResponse::Status { status, .. } if status.index == self.archive.index => {
+                status.archive.context("the node is no archive")
+            }
+            response => bail!("expected the status of node {}: {response:?}", self.archive.index),
+        }
+    }
+
+    async fn fetch_page(&mut self, query: HistoryQuery) -> anyhow::Result<ChangePage> {
+        let (consistency, query) = (Consistency::MinHeight(Height::ZERO), Query::History(query));
+        match self.send_request(LedgerRequest::Query { id: 0, consistency, query }).await? {
+            LedgerResponse::Answer { answer: Answer::History(page), .. } => Ok(page),
+            response => bail!("expected a page of changes, received {response:?}"),
+        }
+    }
+}
+
+fn convert_error(error: anyhow::Error) -> Error {
+    error.downcast().unwrap_or_else(|error| Error::Unavailable(format!("{error:#}")))
+}
+
+impl Peer for BlockingClient {
+    fn get_index(&self) -> NodeIndex {
+        self.0.archive.index
+    }
+
+    fn fetch_status(&mut self) -> Result<ArchiveStatus, Error> {
+        self.1.block_on(self.0.fetch_status()).map_err(convert_error)
+    }
+
+    fn fetch_page(&mut self, query: HistoryQuery) -> Result<ChangePage, Error> {
+        self.1.block_on(self.0.fetch_page(query)).map_err(convert_error)
+    }
+}
