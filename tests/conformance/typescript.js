@@ -127,12 +127,22 @@ const HANDLE_COMMANDS = {
   token: ({ game }, slot, key) => [
     game.issueToken(Number(slot), { rules: [{ allow: "put", keys: [key] }] }),
   ],
+  sender_token: ({ game }, slot) => [game.issueToken(Number(slot), { maySend: true })],
+  send({ game }, text, ...recipients) {
+    if (recipients[0] === "observers")
+      return game.sendMessage(text, { slots: [], observers: true });
+    return game.sendMessage(text, recipients.length > 0 ? { slots: recipients.map(Number) } : {});
+  },
+  connected: ({ game }) => [...game.connectedSlots].toSorted(),
+  leave: ({ game }) => game.close(),
   observer_token: ({ game }) => [game.issueObserverToken()],
   async event({ events }, type) {
     let event;
     do [event] = (await events.next()).value;
     while (event.type !== type);
     if (type === "update") return [event.writer, ...event.changedKeys];
+    if (type === "presence") return [event.slot, event.isConnected];
+    if (type === "message") return [event.writer ?? "-", Buffer.from(event.payload).toString()];
     if (type === "connection") return [event.connectionState];
     if (type === "rolled_back") return formatState(event.state);
     if (type === "standby") return [event.standby ?? "-"];

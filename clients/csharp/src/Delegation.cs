@@ -25,6 +25,9 @@ public sealed class Delegation : IDisposable
 
     public ConnectionState ConnectionState { get; private set; }
 
+    /// <summary>The other slots whose holders are connected, ahead of the events.</summary>
+    public IReadOnlyList<int> ConnectedSlots { get; private set; } = [];
+
     /// <summary>Completes with the reason once the handle has closed and every transaction has its outcome.</summary>
     public Task<LeaseholdException> Closed => closed.Task;
 
@@ -44,6 +47,13 @@ public sealed class Delegation : IDisposable
     /// <summary>Passes the input to the delegation's program, as a transaction. The result has its reply.</summary>
     public Task<Applied> CallAsync(ReadOnlySpan<byte> input, CancellationToken cancellation = default) =>
         ApplyAsync(Transaction.Call(input), cancellation);
+
+    /// <summary>
+    /// Sends the payload to the recipients that are connected, and completes when the executor has passed it on. It is never queued or repeated.
+    /// By default it goes to all slots, and to the observers unless <paramref name="slots"/> is given.
+    /// </summary>
+    public Task SendMessageAsync(ReadOnlySpan<byte> payload, IEnumerable<int>? slots = null, bool? observers = null, CancellationToken cancellation = default) =>
+        driver.CallAsync<object?>(Id, "send_message", new() { ["payload"] = payload.ToArray(), ["slots"] = slots, ["observers"] = observers }, cancellation);
 
     /// <summary>Locks more keys in one ledger transaction, and completes once a checkpoint has them.</summary>
     /// <remarks>Equal requests that change a balance run once, so a second join with the same fee needs a new <c>requestId</c>.</remarks>
@@ -158,12 +168,20 @@ public sealed class Delegation : IDisposable
             "updates_dropped" or "state_replaced" => new UpdatesDroppedEvent(),
             "update" => new UpdateEvent(State = new State(State, notice), notice.GetList<string>("changed_keys"), (int?)notice.Get<ulong?>("writer")),
             "connection" => new ConnectionEvent(ConnectionState = Enum.Parse<ConnectionState>(notice.Get<string>("connection_state"), ignoreCase: true)),
+            "presence" => ApplyPresence((int)notice.Get<ulong>("slot"), notice.Get<bool>("is_connected")),
+            "message" => new MessageEvent((int?)notice.Get<ulong?>("writer"), notice.Get<byte[]>("payload")),
             "standby" => new StandbyEvent(notice.Get<string?>("standby")),
             "failed_over" => new FailedOverEvent(notice.Get<string>("previous_executor"), notice.Get<string>("executor")),
             "replayed" => new ReplayedEvent(notice.Get<ulong>("delegation")),
             "ended" => new EndedEvent(new DelegationInfo(notice.Get<Fields>("delegation"))),
             _ => null,
         };
+    }
+
+    private PresenceEvent ApplyPresence(int slot, bool isConnected)
+    {
+        ConnectedSlots = [.. isConnected ? ConnectedSlots.Append(slot).OrderBy(other => other) : ConnectedSlots.Where(other => other != slot)];
+        return new(slot, isConnected);
     }
 
     private async Task<State> CallForStateAsync(string method, CancellationToken cancellation) =>

@@ -1,6 +1,6 @@
 namespace Leasehold;
 
-/// <summary>The unread events of one handle. Only updates are dropped when nobody reads them.</summary>
+/// <summary>The unread events of one handle. Only updates and messages are dropped when nobody reads them.</summary>
 internal sealed class EventQueue
 {
     private const int MaxLength = 4096;
@@ -18,16 +18,19 @@ internal sealed class EventQueue
     /// <summary>The caller holds the driver's lock.</summary>
     public void AddEvent(HandleEvent handleEvent)
     {
+        var isFull = unreadCount.CurrentCount >= MaxLength || Interlocked.Read(ref unreadBytes) > MaxBytes;
+        if (handleEvent is MessageEvent && isFull) return;
         if (handleEvent is UpdateEvent)
         {
             var wasDropping = isDroppingUpdates;
-            isDroppingUpdates = unreadCount.CurrentCount >= MaxLength || Interlocked.Read(ref unreadBytes) > MaxBytes;
+            isDroppingUpdates = isFull;
             if (isDroppingUpdates && wasDropping) return;
             if (isDroppingUpdates) handleEvent = updatesDropped;
         }
         // After a gap, a state also retains what the missing updates have changed.
         var byteCount = handleEvent is not UpdateEvent update ? 0 : isLastEventUpdate ? update.State.UnsharedBytes : update.State.CountBytes();
-        isLastEventUpdate = handleEvent is UpdateEvent;
+        if (handleEvent is MessageEvent message) byteCount = message.Payload.Length;
+        else isLastEventUpdate = handleEvent is UpdateEvent;
         Interlocked.Add(ref unreadBytes, byteCount);
         lock (events) events.Enqueue((handleEvent, byteCount));
         unreadCount.Release();

@@ -29,6 +29,23 @@ public sealed class UpdateEvent(State state, IReadOnlyList<string> changedKeys, 
 /// </summary>
 public sealed class UpdatesDroppedEvent : HandleEvent;
 
+/// <summary>Another slot has got or lost its holder. One slot's events alternate, and begin with a connect.</summary>
+public sealed class PresenceEvent(int slot, bool isConnected) : HandleEvent
+{
+    public int Slot { get; } = slot;
+
+    public bool IsConnected { get; } = isConnected;
+}
+
+/// <summary>It arrives at most once, in order with the updates.</summary>
+public sealed class MessageEvent(int? writer, byte[] payload) : HandleEvent
+{
+    /// <summary>The sender's slot, or null for the program and for an owner without one.</summary>
+    public int? Writer { get; } = writer;
+
+    public byte[] Payload { get; } = payload;
+}
+
 public sealed class ConnectionEvent(ConnectionState state) : HandleEvent
 {
     public ConnectionState State { get; } = state;

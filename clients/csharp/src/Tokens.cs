@@ -56,6 +56,9 @@ public sealed class TokenOptions(params TokenRule[] rules)
     /// <summary>Allows inputs to the delegation's program.</summary>
     public bool MayCall { get; set; }
 
+    /// <summary>Allows messages. They count toward the rates as transactions do.</summary>
+    public bool MaySend { get; set; }
+
     /// <summary>The total size to which the holder may grow its records. 16 KiB by default.</summary>
     public int? MaxBytes { get; set; }
 
@@ -76,6 +79,7 @@ public sealed class TokenOptions(params TokenRule[] rules)
         ["readable"] = Readable?.ToFields(),
         ["filter_only"] = FilterOnly,
         ["may_call"] = MayCall,
+        ["may_send"] = MaySend,
         ["max_bytes"] = MaxBytes,
         ["transactions_per_second"] = TransactionsPerSecond,
         ["bytes_per_second"] = BytesPerSecond,

@@ -1,8 +1,8 @@
 /** The application's view of a delegation. */
 
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
-import { ADD_KEYS_OPTIONS, guardMethods, TOKEN_OPTIONS } from "./option-names.js";
-import type { AddKeysOptions, TokenOptions } from "./options.js";
+import { ADD_KEYS_OPTIONS, guardMethods, MESSAGE_OPTIONS, TOKEN_OPTIONS } from "./option-names.js";
+import type { AddKeysOptions, MessageOptions, TokenOptions } from "./options.js";
 import { State, type StateFields } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
 import type { Applied, Assignment, Committed } from "./types.js";
@@ -39,14 +39,19 @@ export class Delegation {
     return this.#handle.standby;
   }
 
+  /** The other slots whose holders are connected. It is empty for an observer's token. */
+  get connectedSlots(): ReadonlySet<number> {
+    return this.#handle.connectedSlots;
+  }
+
   /** Resolves to the reason once the handle has closed and every transaction has its outcome. */
   get closed(): Promise<Error> {
     return this.#handle.closed.promise;
   }
 
-  /** Returns a function that removes the listener. */
+  /** Returns a function that removes the listener, which first gets a `presence` per connected slot. */
   addListener(listener: (event: HandleEvent) => void): () => void {
-    this.#handle.listeners.add(listener);
+    this.#handle.addListener(listener);
     return () => this.#handle.listeners.delete(listener);
   }
 
@@ -61,6 +66,15 @@ export class Delegation {
   /** Passes `input` to the delegation's program, as a transaction. The result has its `reply`. */
   async call(input: Value): Promise<Applied> {
     return this.apply(Transaction.call(input));
+  }
+
+  /**
+   * Sends `payload` to the recipients that are connected, and resolves when the executor has passed
+   * it on. It is never queued or repeated: without a connection the code is `unavailable`, and above
+   * the token's rates `overloaded`.
+   */
+  async sendMessage(payload: Value, options: MessageOptions = {}): Promise<void> {
+    await this.#call("send_message", { ...options, payload: toBytes(payload) });
   }
 
   /** Locks more keys in one ledger transaction, and resolves once a checkpoint has them. */
@@ -176,4 +190,5 @@ export class Delegation {
 guardMethods(Delegation.prototype, {
   addKeys: [1, ADD_KEYS_OPTIONS],
   issueToken: [1, TOKEN_OPTIONS],
+  sendMessage: [1, MESSAGE_OPTIONS],
 });

@@ -22,6 +22,10 @@ export type HandleEvent =
   | { type: "opened"; state: State }
   /** A transaction of any writer, for a subscribed handle. `writer` is its slot, or null for a tick or added keys. */
   | { type: "update"; state: State; changedKeys: readonly string[]; writer: number | null }
+  /** Another slot has got or lost its holder. One slot's events alternate, and begin with a connect. */
+  | { type: "presence"; slot: number; isConnected: boolean }
+  /** It arrives at most once, in order with the updates. `writer` is a slot, or null for the program and for an owner without one. */
+  | { type: "message"; writer: number | null; payload: Uint8Array }
   /** `state` may lack updates. After `ended`, the ledger's records have them. */
   | { type: "updates_dropped" }
   /** `state` is current again after dropped updates. */
@@ -35,12 +39,15 @@ export type HandleEvent =
   /** The last event. After a finish its reason is an `EndedError`. */
   | { type: "closed"; reason: Error };
 
+type Listener = (event: HandleEvent) => void;
+
 /** The core's notices that need a conversion. Any other is a `HandleEvent` as it is. */
 type Notice =
   | { type: "started"; assignment: Assignment }
   | { type: "opened" | "rolled_back" | "state_replaced"; state: StateFields }
   | { type: "connection"; connectionState: ConnectionState }
   | { type: "standby"; standby: string | null }
+  | { type: "presence"; slot: number; isConnected: boolean }
   | ({ type: "update"; writer: number | null } & Changes)
   | { type: "replied"; number: number; value: Uint8Array }
   | { type: "replayed"; first: number; last: number; delegation: number }
@@ -58,13 +65,14 @@ const closedHandles = new FinalizationRegistry<{ driver: Driver; id: number }>((
 });
 
 export class Handle implements HandleListener {
-  readonly listeners = new Set<(event: HandleEvent) => void>();
+  readonly listeners = new Set<Listener>();
   readonly closed = createDeferred<Error>();
   /** The core reports both before the handle opens. */
   assignment!: Assignment;
   state!: State;
   connectionState: ConnectionState = "connected";
   standby: string | null = null;
+  readonly connectedSlots = new Set<number>();
   /** By transaction number, in increasing order. */
   readonly #pending = new Map<number, PendingTransaction>();
 
@@ -72,6 +80,13 @@ export class Handle implements HandleListener {
     readonly driver: Driver,
     readonly id: number,
   ) {}
+
+  addListener(listener: Listener): void {
+    if (this.listeners.has(listener)) return;
+    this.listeners.add(listener);
+    for (const slot of this.connectedSlots)
+      this.#emitEvent({ type: "presence", slot, isConnected: true }, [listener]);
+  }
 
   submit(operations: Uint8Array, result?: Uint8Array): Promise<Applied> {
     const number = this.driver.submit(this.id, operations, result);
@@ -132,6 +147,10 @@ export class Handle implements HandleListener {
         this.standby = notice.standby;
         this.#emitEvent(notice);
         break;
+      case "presence":
+        this.connectedSlots[notice.isConnected ? "add" : "delete"](notice.slot);
+        this.#emitEvent(notice);
+        break;
       case "update": {
         const { changedKeys, writer } = notice;
         this.state = this.state.applyChanges(notice);
@@ -176,8 +195,8 @@ export class Handle implements HandleListener {
   }
 
   /** Listeners run in their own microtasks, so one that throws or re-enters corrupts nothing. */
-  #emitEvent(event: HandleEvent): void {
-    for (const listener of this.listeners) {
+  #emitEvent(event: HandleEvent, listeners: Iterable<Listener> = this.listeners): void {
+    for (const listener of listeners) {
       queueMicrotask(() => {
         listener(event);
       });

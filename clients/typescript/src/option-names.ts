@@ -8,6 +8,7 @@ import type {
   HandleOptions,
   JoinOptions,
   LockOptions,
+  MessageOptions,
   ProgramChange,
   TokenOptions,
 } from "./options.js";
@@ -44,6 +45,8 @@ const LOCK_OPTIONS: OptionNames<LockOptions> = { fees: 0, refunds: 0, transactio
 
 export const ADD_KEYS_OPTIONS: OptionNames<AddKeysOptions> = { ...LOCK_OPTIONS, requestId: 0 };
 
+export const MESSAGE_OPTIONS: OptionNames<MessageOptions> = { observers: 0, slots: 0 };
+
 export const PROGRAM_CHANGE_OPTIONS: OptionNames<ProgramChange> = { fuel: 0, program: 0 };
 
 export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
@@ -76,6 +79,7 @@ export const TOKEN_OPTIONS: OptionNames<TokenOptions> = {
   maxBytes: 0,
   mayCall: 0,
   mayFinish: 0,
+  maySend: 0,
   operations: 0,
   readable: 0,
   rules: 0,

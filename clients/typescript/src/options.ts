@@ -119,6 +119,13 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
   weight?: number;
 }
 
+export interface MessageOptions {
+  /** The slots whose holders get the message. All by default, the sender's included. */
+  slots?: readonly number[];
+  /** Whether the observers get it. By default they do unless `slots` is given. */
+  observers?: boolean;
+}
+
 export type ProgramChange = Pick<DelegateOptions, "program" | "fuel">;
 
 /** The records with one of these keys, or whose key starts with one of these prefixes. */
@@ -152,6 +159,8 @@ export interface TokenOptions {
   mayFinish?: boolean;
   /** Allows inputs to the delegation's program. */
   mayCall?: boolean;
+  /** Allows `sendMessage`. Messages count toward the rates as transactions do. */
+  maySend?: boolean;
   /** The total size to which the holder may grow its records. 16 KiB by default. */
   maxBytes?: number;
   /** 250 by default. Transactions beyond a rate wait in the holder's handle. */

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, ChainId, Height, NodeIndex, Placement, Query, SigningKey, SlotGeneration, SlotIndex,
-    Time, WatchFilter,
+    Body, ChainId, Height, NodeIndex, Placement, Query, Recipients, SigningKey, SlotGeneration,
+    SlotIndex, Time, WatchFilter,
 };
 use slotmap::SlotMap;
 
@@ -46,6 +46,8 @@ pub enum CallResult {
     Resumed(Result<Arc<State>>),
     /// After an error of [`Core::renew_token`], the handle has its previous token.
     TokenRenewed(Result<()>),
+    /// The result of the oldest pending [message](Core::send_message).
+    MessageSent(Result<()>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -317,6 +319,17 @@ impl Core {
         handle.request_read(&mut self.context)
     }
 
+    /// Unless this fails, one [`CallResult::MessageSent`] follows.
+    pub fn send_message(
+        &mut self,
+        id: HandleId,
+        recipients: Recipients,
+        payload: &[u8],
+    ) -> Result<()> {
+        let handle = self.handles.get_mut(id).ok_or_else(|| Error::not_found("the handle"))?;
+        handle.send_message(&mut self.context, recipients, payload)
+    }
+
     pub fn request_checkpoint(&mut self, id: HandleId) {
         if let Some(handle) = self.handles.get_mut(id) {
             handle.request_checkpoint(&mut self.context);
@@ -397,6 +410,11 @@ impl Core {
 
     pub fn get_standby(&self, id: HandleId) -> Option<&str> {
         self.handles.get(id)?.get_standby()
+    }
+
+    /// Returns one bit per slot whose last [`Event::Presence`] was a connect.
+    pub fn get_connected_slots(&self, id: HandleId) -> u64 {
+        self.handles.get(id).map_or(0, |handle| handle.connected_slots)
     }
 
     pub fn get_connection_state(&self, id: HandleId) -> ConnectionState {

@@ -58,6 +58,12 @@ pub enum Event {
     /// `RolledBack` whose state includes them. If the event stream was full, a read gives the current
     /// state. Directly after `Ended`, it may have missed the last ones, which the ledger's records have.
     UpdatesDropped,
+    /// Another slot has got or lost its connected holder. The events of one slot alternate, and
+    /// begin with a connect. An observer's token gets none.
+    Presence { slot: SlotIndex, is_connected: bool },
+    /// It arrives at most once, in order with the updates. `writer` is `None` for the program, and
+    /// for an owner without a slot.
+    Message { writer: Option<SlotIndex>, payload: Bytes },
     /// The answer to a read of the applied state.
     Snapshot(Arc<State>),
     /// The connection state changed. A handle that has opened starts as `Connected`.

@@ -169,6 +169,8 @@ impl Core {
             | ExecutorResponse::SlotsReset { channel, .. }
             | ExecutorResponse::Addition { channel, .. }
             | ExecutorResponse::Replied { channel, .. }
+            | ExecutorResponse::Presence { channel, .. }
+            | ExecutorResponse::Message { channel, .. }
             | ExecutorResponse::Update { channel, .. } => channel,
             ExecutorResponse::Opened { channel, .. } => {
                 link.observe_opened(&mut environment.network, channel);
@@ -177,6 +179,7 @@ impl Core {
             ExecutorResponse::Applied { channel, .. }
             | ExecutorResponse::Rejected { channel, .. }
             | ExecutorResponse::Snapshot { channel, .. }
+            | ExecutorResponse::MessageAnswered { channel, .. }
             | ExecutorResponse::Closed { channel, .. } => {
                 link.observe_answer(now, channel);
                 channel

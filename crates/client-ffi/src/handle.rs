@@ -118,6 +118,12 @@ impl Handle {
             client::Event::Replied { number, value } => {
                 map! { type: "replied", number, value: &value[..] }
             }
+            client::Event::Presence { slot, is_connected } => {
+                map! { type: "presence", slot, is_connected }
+            }
+            client::Event::Message { writer, payload } => {
+                map! { type: "message", writer, payload: &payload[..] }
+            }
             client::Event::UpdatesDropped => {
                 self.discard_state();
                 map! { type: "updates_dropped" }

@@ -16,4 +16,4 @@ pub use leasehold_client_core::{
 #[cfg(feature = "native")]
 pub use leasehold_config::Profile;
 pub use leasehold_protocol as protocol;
-pub use leasehold_protocol::{KeySet, Rule, TokenOptions};
+pub use leasehold_protocol::{KeySet, Recipients, Rule, TokenOptions};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use leasehold_client::protocol::{EndReason, Outcome, ProgramChange};
 use leasehold_client::{
-    Applied, Client, Delegation, Event, EventStream, HandleBuilder, Result, Rule, State,
-    TokenOptions, Transaction,
+    Applied, Client, Delegation, Event, EventStream, HandleBuilder, Recipients, Result, Rule,
+    State, TokenOptions, Transaction,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -229,6 +229,26 @@ impl Handle {
                 return game
                     .issue_token(parse_word(slot), &TokenOptions::from_rules([Rule::put(key)]));
             }
+            ("sender_token", [slot]) => {
+                let options = TokenOptions { may_send: true, ..TokenOptions::default() };
+                return game.issue_token(parse_word(slot), &options);
+            }
+            ("send", [text, recipients @ ..]) => {
+                let recipients = match recipients {
+                    [] => Recipients::EVERYONE,
+                    ["observers"] => Recipients::OBSERVERS,
+                    slots => Recipients::from_slots(&Vec::from_iter(
+                        slots.iter().copied().map(parse_word),
+                    ))?,
+                };
+                game.send_message(recipients, text.as_bytes()).await?;
+            }
+            ("connected", []) => {
+                return Ok(
+                    Vec::from_iter(game.list_connected_slots().iter().map(u8::to_string)).join(" ")
+                );
+            }
+            ("leave", []) => game.detach(),
             ("observer_token", []) => return game.issue_observer_token(Duration::from_secs(3600)),
             ("event", [event_type]) => loop {
                 if let Some(text) = describe_event(event_type, self.take_event().await?) {
@@ -245,6 +265,11 @@ fn describe_event(event_type: &str, event: Event) -> Option<String> {
     Some(match (event_type, event) {
         ("update", Event::Update(update)) => {
             format!("{} {}", update.writer?, update.list_changed_keys().join(" "))
+        }
+        ("presence", Event::Presence { slot, is_connected }) => format!("{slot} {is_connected}"),
+        ("message", Event::Message { writer, payload }) => {
+            let writer = writer.map_or("-".to_owned(), |slot| slot.to_string());
+            format!("{writer} {}", String::from_utf8_lossy(&payload))
         }
         ("connection", Event::Connection(state)) => format!("{state:?}").to_lowercase(),
         ("rolled_back", Event::RolledBack { rollback, .. }) => format_state(&rollback.state),

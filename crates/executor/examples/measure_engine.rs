@@ -199,6 +199,7 @@ fn create_grant(index: usize) -> Grant {
         sequence: Sequence(0),
         last_tick: 0,
         next_tick_ms: None,
+        connected_slots: 0,
         slots: Vec::new(),
         keys: KeyTable::new(KeyList::new(keys).expect("valid keys")),
         records: Arc::new((0..=RECORD_COUNT).map(|_| Some([0; 64])).collect()),

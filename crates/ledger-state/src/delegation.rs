@@ -59,6 +59,8 @@ pub struct Delegation {
     pub public: leasehold_protocol::PublicKeys,
     /// As in `DelegationInfo`.
     pub upgrade_error: Option<Arc<str>>,
+    /// Its program's view of presence, with one bit per slot.
+    pub connected_slots: u64,
 }
 
 leasehold_protocol::define_layout!(Delegation {
@@ -70,6 +72,7 @@ leasehold_protocol::define_layout!(Delegation {
     added: [
         public,
         upgrade_error,
+        connected_slots,
     ],
 });
 
@@ -319,6 +322,7 @@ impl Delegation {
             sequence: self.sequence,
             last_tick: self.last_tick,
             next_tick_ms: self.get_next_tick_ms(),
+            connected_slots: self.connected_slots,
             slots: self.slots.to_vec(),
             keys: self.lineage.table.clone(),
             refund_sources,

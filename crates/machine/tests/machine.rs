@@ -124,6 +124,7 @@ fn create_machine() -> DelegationMachine {
         sequence: Sequence(7),
         last_tick: 0,
         next_tick_ms: None,
+        connected_slots: 0,
         slots: Vec::new(),
         keys: KeyTable::new(KeyList::new(["a", "b", "c", "d"]).unwrap()),
         records: RecordSet::from_iter([Some([1; 16]), None, Some([0; 16]), None]).into(),

@@ -25,11 +25,12 @@ use crate::metering::Meter;
 use crate::nans::{canonicalize_operand, canonicalize_result};
 use crate::validation::validate_within_budget;
 use crate::{
-    CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES, UPGRADE_EXPORT,
+    CALL_EXPORT, MAX_GUEST_PAGES, MEMORY_EXPORT, MEMORY_PAGES, PAGE_BYTES, PRESENCE_EXPORT,
+    UPGRADE_EXPORT,
 };
 
 /// The functions that follow the module's own.
-pub const ADDED_FUNCTION_COUNT: u32 = 5;
+pub const ADDED_FUNCTION_COUNT: u32 = 6;
 /// Runs the start function, and saves the globals. It has the type of [`CALL_EXPORT`].
 pub const INITIALIZE_EXPORT: &str = "initialize";
 
@@ -69,6 +70,7 @@ struct Rewriter<'a> {
     max_pages: i32,
     call_function: u32,
     upgrade_function: Option<u32>,
+    presence_function: Option<u32>,
     start_function: Option<u32>,
 }
 
@@ -96,13 +98,14 @@ impl<'a> Rewriter<'a> {
             code.function(&rewrite_function((body_index, body), &self.signatures, additions)?);
         }
         let grow = create_grow_function(additions.page_count_global, self.max_pages);
-        let [initialize, call, upgrade] = self.create_entry_points();
+        let [initialize, call, upgrade, presence] = self.create_entry_points();
         let functions: [_; ADDED_FUNCTION_COUNT as usize] = [
             (create_mark_range_function(), 2, 0),
             (grow, 1, 1),
             (initialize, 1, 0),
             (call, 1, 0),
             (upgrade, 1, 0),
+            (presence, 1, 0),
         ];
         for (type_index, (function, parameter_count, result_count)) in
             (self.signatures.count_types()..).zip(functions)
@@ -118,6 +121,9 @@ impl<'a> Rewriter<'a> {
         exports.export(INITIALIZE_EXPORT, ExportKind::Func, first_function + 2);
         exports.export(CALL_EXPORT, ExportKind::Func, first_function + 3);
         exports.export(UPGRADE_EXPORT, ExportKind::Func, first_function + 4);
+        if self.presence_function.is_some() {
+            exports.export(PRESENCE_EXPORT, ExportKind::Func, first_function + 5);
+        }
         Ok(self.assemble_module(&exports, &code))
     }
 
@@ -161,6 +167,7 @@ impl<'a> Rewriter<'a> {
                     match export.name {
                         CALL_EXPORT => self.call_function = export.index,
                         UPGRADE_EXPORT => self.upgrade_function = Some(export.index),
+                        PRESENCE_EXPORT => self.presence_function = Some(export.index),
                         _ => {}
                     }
                 }
@@ -180,8 +187,8 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Adds the page count and a saved copy of each mutable global. Returns the functions that
-    /// initialize the instance, make a call, and run an upgrade if the module has one.
-    fn create_entry_points(&mut self) -> [Function; 3] {
+    /// initialize the instance, make a call, and run each optional handler that the module has.
+    fn create_entry_points(&mut self) -> [Function; 4] {
         let page_count_type = GlobalType { val_type: ValType::I32, mutable: true, shared: false };
         self.add_global(page_count_type, ConstExpr::i32_const(self.initial_pages));
         let (mut initialize, mut call) = (Function::new([]), Function::new([]));
@@ -195,13 +202,16 @@ impl<'a> Rewriter<'a> {
             call.instructions().global_get(saved_index).global_set(*index);
         }
         initialize.instructions().end();
-        let mut upgrade = call.clone();
-        if let Some(upgrade_function) = self.upgrade_function {
-            upgrade.instructions().local_get(0).call(upgrade_function);
-        }
-        upgrade.instructions().end();
-        call.instructions().local_get(0).call(self.call_function).end();
-        [initialize, call, upgrade]
+        let handlers = [Some(self.call_function), self.upgrade_function, self.presence_function];
+        let [call, upgrade, presence] = handlers.map(|handler| {
+            let mut entry_point = call.clone();
+            if let Some(handler) = handler {
+                entry_point.instructions().local_get(0).call(handler);
+            }
+            entry_point.instructions().end();
+            entry_point
+        });
+        [initialize, call, upgrade, presence]
     }
 
     fn assemble_module(&self, exports: &ExportSection, code: &CodeSection) -> Vec<u8> {

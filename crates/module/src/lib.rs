@@ -23,4 +23,6 @@ pub const IMPORT_MODULE: &str = "leasehold_v1";
 pub const CALL_EXPORT: &str = "leasehold_call_v1";
 /// Optional. It has the type of [`CALL_EXPORT`].
 pub const UPGRADE_EXPORT: &str = "leasehold_upgrade_v1";
+/// Optional. It has the type of [`CALL_EXPORT`].
+pub const PRESENCE_EXPORT: &str = "leasehold_presence_v1";
 pub const MEMORY_EXPORT: &str = "memory";

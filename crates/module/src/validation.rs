@@ -6,7 +6,9 @@ use wasmparser::types::{EntityType, TypesRef};
 use wasmparser::{BinaryReaderError, FuncType, Parser, Payload, Validator, WasmFeatures};
 
 use crate::data_flow::Signatures;
-use crate::{CALL_EXPORT, IMPORT_MODULE, MAX_GUEST_PAGES, MEMORY_EXPORT, UPGRADE_EXPORT};
+use crate::{
+    CALL_EXPORT, IMPORT_MODULE, MAX_GUEST_PAGES, MEMORY_EXPORT, PRESENCE_EXPORT, UPGRADE_EXPORT,
+};
 
 /// Lime1 is what LLVM emits by default. In it and in SIMD, only stores, `memory.copy`, `memory.fill`,
 /// `memory.grow` and `global.set` change an instance, and the instrumentation relies on that.
@@ -24,7 +26,7 @@ const MAX_CHECKED_VALUES: usize = 1 << 20;
 type Signature = (&'static [ValType], &'static [ValType]);
 
 const BYTES_ARGUMENT: Signature = (&[I32, I32], &[]);
-const IMPORTS: [(&str, Signature); 11] = [
+const IMPORTS: [(&str, Signature); 13] = [
     ("get_key", (&[I32, I32], &[I32])),
     ("find_key", (&[I32, I32], &[I32])),
     ("create_record", (&[I32, I32, I32, I32], &[])),
@@ -36,6 +38,8 @@ const IMPORTS: [(&str, Signature); 11] = [
     ("panic", BYTES_ARGUMENT),
     ("log_message", BYTES_ARGUMENT),
     ("get_remaining_fuel", (&[], &[I32])),
+    ("get_connected_slots", (&[], &[I64])),
+    ("send_message", (&[I64, I32, I32, I32], &[])),
 ];
 
 /// Checks a module for deployment, in a time that is linear in its size.
@@ -143,8 +147,10 @@ fn check_exports(types: TypesRef<'_>) -> Result<(), Error> {
         return Err(Error::Invalid(format!("the module does not export {CALL_EXPORT:?}: {hint}")));
     };
     check_signature(types, &format!("export {CALL_EXPORT:?}"), entity, (&[I32], &[]))?;
-    if let Some(entity) = find_export(UPGRADE_EXPORT) {
-        check_signature(types, &format!("export {UPGRADE_EXPORT:?}"), entity, (&[I32], &[]))?;
+    for name in [UPGRADE_EXPORT, PRESENCE_EXPORT] {
+        if let Some(entity) = find_export(name) {
+            check_signature(types, &format!("export {name:?}"), entity, (&[I32], &[]))?;
+        }
     }
     match find_export(MEMORY_EXPORT) {
         Some(EntityType::Memory(_)) => Ok(()),

@@ -19,7 +19,7 @@ use std::hash::Hasher;
 pub use host::TestMatch;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
-pub use host::{handle_call, handle_upgrade};
+pub use host::{handle_call, handle_presence, handle_upgrade};
 
 /// An error rejects the call, which then changes nothing. The caller receives its text.
 pub type Result<T = ()> = std::result::Result<T, std::borrow::Cow<'static, str>>;
@@ -38,6 +38,18 @@ pub trait Program {
     fn handle_upgrade(_context: &mut Context) -> Result {
         Ok(())
     }
+
+    /// Runs when `slot` gets a connected holder, before that one's inputs. It alternates with
+    /// [`handle_disconnect`](Self::handle_disconnect), also after an error or a panic of either.
+    fn handle_connect(_context: &mut Context, _slot: u8) -> Result {
+        Ok(())
+    }
+
+    /// Runs when the holder of `slot` has left, or has been silent for a few seconds. A failover
+    /// does not cause it. The holder may return, so let a tick decide a forfeit later.
+    fn handle_disconnect(_context: &mut Context, _slot: u8) -> Result {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +60,30 @@ pub struct Tick {
     pub elapsed_periods: u32,
     /// Rounded up or down, such that the values of consecutive ticks add up to the time.
     pub period_ms: u32,
+}
+
+/// The clients that get a message, if they are connected at that moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recipients {
+    /// One bit per slot, for its holder.
+    pub slots: u64,
+    /// The holders of observers' tokens, and the owner's handles without a slot.
+    pub has_observers: bool,
+}
+
+impl Recipients {
+    pub const EVERYONE: Self = Self { slots: u64::MAX, has_observers: true };
+    pub const ALL_SLOTS: Self = Self { slots: u64::MAX, has_observers: false };
+    pub const OBSERVERS: Self = Self { slots: 0, has_observers: true };
+
+    /// Panics on a slot above 63.
+    pub fn from_slots(slots: &[u8]) -> Self {
+        let get_bit = |&slot: &u8| 1u64.checked_shl(slot.into()).expect("a slot is below 64");
+        Self {
+            slots: slots.iter().map(get_bit).fold(0, |bits, bit| bits | bit),
+            has_observers: false,
+        }
+    }
 }
 
 /// The delegation's records, and the effects of one call.
@@ -128,6 +164,18 @@ impl Context {
         self.host.reply(value);
     }
 
+    /// Sends `payload` after this call's update, unless the call fails. It is stored nowhere, and
+    /// delivered at most once.
+    pub fn send_message(&mut self, recipients: Recipients, payload: &[u8]) {
+        self.host.send_message(recipients, payload);
+    }
+
+    /// Whether the last of [`Program::handle_connect`] and [`Program::handle_disconnect`] for
+    /// `slot`, including this call, was the former.
+    pub fn is_connected(&self, slot: u8) -> bool {
+        self.host.get_connected_slots().unbounded_shr(slot.into()) & 1 == 1
+    }
+
     /// Writes a line to the executor's log, which is rate limited.
     pub fn log(&self, message: &str) {
         self.host.log(message);
@@ -173,6 +221,14 @@ macro_rules! export_program {
         unsafe extern "C" fn leasehold_upgrade_v1(frame: *mut u8) {
             // SAFETY: As above.
             unsafe { $crate::handle_upgrade::<$program>(frame) }
+        }
+
+        #[cfg(target_arch = "wasm32")]
+        #[allow(unsafe_code)]
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn leasehold_presence_v1(frame: *mut u8) {
+            // SAFETY: As above.
+            unsafe { $crate::handle_presence::<$program>(frame) }
         }
 
         // Keeps a native build from reporting the program as dead code.

@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 
-use crate::Result;
+use crate::{Recipients, Result};
 
 #[path = "test_match.rs"]
 mod test_match;
@@ -18,6 +18,9 @@ const MAX_RECORDS: usize = 1024;
 const MAX_DELEGATION_BYTES: usize = 512 * 1024;
 const MAX_RESULT_BYTES: usize = 256;
 const MAX_CALL_BYTES: usize = 16 * 1024;
+const MAX_MESSAGE_BYTES: usize = 16 * 1024;
+const MAX_CALL_MESSAGES: usize = 256;
+const MAX_CALL_MESSAGE_BYTES: usize = 64 * 1024;
 const MAX_SLOT: usize = 63;
 /// What a created record adds to the delegation's size, besides its key and its value.
 const CREATED_KEY_BYTES: usize = 8;
@@ -74,6 +77,8 @@ pub(crate) struct Host {
     credits: Vec<(usize, String, u64)>,
     result: Option<Vec<u8>>,
     reply: Vec<u8>,
+    messages: Vec<(Recipients, Vec<u8>)>,
+    connected_slots: u64,
     /// The first error at which an executor traps the call.
     trap: Option<std::borrow::Cow<'static, str>>,
     remaining_fuel: Cell<u32>,
@@ -198,6 +203,22 @@ impl Host {
     pub fn reply(&mut self, value: &[u8]) {
         self.reply = value.to_vec();
         self.record_trap(check_limit("the reply's size in bytes", value.len(), MAX_CALL_BYTES));
+    }
+
+    pub fn send_message(&mut self, recipients: Recipients, payload: &[u8]) {
+        self.messages.push((recipients, payload.to_vec()));
+        let total_bytes = self.messages.iter().map(|(_, payload)| payload.len()).sum();
+        for (subject, size, limit) in [
+            ("the message's size in bytes", payload.len(), MAX_MESSAGE_BYTES),
+            ("the number of messages", self.messages.len(), MAX_CALL_MESSAGES),
+            ("the messages' total size in bytes", total_bytes, MAX_CALL_MESSAGE_BYTES),
+        ] {
+            self.record_trap(check_limit(subject, size, limit));
+        }
+    }
+
+    pub fn get_connected_slots(&self) -> u64 {
+        self.connected_slots
     }
 
     pub fn log(&self, message: &str) {

@@ -2,8 +2,8 @@
 
 use std::marker::PhantomData;
 
-use super::{Host, MAX_CALL_BYTES, MAX_SLOT, Terms, check_limit};
-use crate::{Context, Program, Result, Tick};
+use super::{Host, MAX_CALL_BYTES, MAX_SLOT, Terms, check_limit, require};
+use crate::{Context, Program, Recipients, Result, Tick};
 
 /// One match of the program `P`. It refuses the calls that an executor refuses under the default
 /// budget, except that it measures no fuel, memory or quota, and does not reset statics.
@@ -19,6 +19,7 @@ pub struct TestMatch<P> {
     state: Host,
     sequence: u64,
     tick_number: u64,
+    messages: Vec<(Recipients, Vec<u8>)>,
     program: PhantomData<P>,
 }
 
@@ -43,6 +44,7 @@ impl<P: Program> TestMatch<P> {
             state: Host { original_count: records.len(), records, ..Host::default() },
             sequence: 0,
             tick_number: 0,
+            messages: Vec::new(),
             program: PhantomData,
         }
     }
@@ -75,10 +77,13 @@ impl<P: Program> TestMatch<P> {
         self
     }
 
-    /// Returns the program's reply, which is empty if it set none.
+    /// Returns the program's reply, which is empty if it set none. A slot that is not connected
+    /// connects first, as on an executor.
     pub fn send_input(&mut self, slot: u8, input: &[u8]) -> Result<Vec<u8>> {
         check_limit("the slot", slot.into(), MAX_SLOT)?;
         check_limit("the input's size in bytes", input.len(), MAX_CALL_BYTES)?;
+        // The input runs whatever the handler returns.
+        drop(self.connect_slot(slot));
         self.run_call(|context| P::handle_input(context, slot, input))
     }
 
@@ -90,6 +95,21 @@ impl<P: Program> TestMatch<P> {
         Ok(())
     }
 
+    /// Runs [`Program::handle_connect`]. The slot is connected also if that fails.
+    pub fn connect_slot(&mut self, slot: u8) -> Result {
+        self.change_presence(slot, true, P::handle_connect)
+    }
+
+    /// Runs [`Program::handle_disconnect`]. The slot is disconnected also if that fails.
+    pub fn disconnect_slot(&mut self, slot: u8) -> Result {
+        self.change_presence(slot, false, P::handle_disconnect)
+    }
+
+    /// Returns the messages that successful calls have sent since its previous call.
+    pub fn take_messages(&mut self) -> Vec<(Recipients, Vec<u8>)> {
+        std::mem::take(&mut self.messages)
+    }
+
     /// Returns a copy of the match that has run the [`Program::handle_upgrade`] of `Next`.
     pub fn replace_program<Next: Program>(&self) -> Result<TestMatch<Next>> {
         let mut next = TestMatch {
@@ -99,6 +119,7 @@ impl<P: Program> TestMatch<P> {
             state: self.state.clone(),
             sequence: self.sequence,
             tick_number: self.tick_number,
+            messages: self.messages.clone(),
             program: PhantomData,
         };
         next.run_call(Next::handle_upgrade).map(|_| next)
@@ -119,6 +140,26 @@ impl<P: Program> TestMatch<P> {
         self.state.credits.iter().map(|(_, target, amount)| (target.as_str(), *amount)).collect()
     }
 
+    fn change_presence(
+        &mut self,
+        slot: u8,
+        is_connected: bool,
+        handle: fn(&mut Context, u8) -> Result,
+    ) -> Result {
+        check_limit("the slot", slot.into(), MAX_SLOT)?;
+        require((self.state.connected_slots >> slot & 1 == 1) != is_connected, || {
+            format!("slot {slot} is {}connected already", if is_connected { "" } else { "dis" })
+        })?;
+        self.state.connected_slots ^= 1 << slot;
+        let (records, sequence) = (self.state.records.clone(), self.sequence);
+        self.run_call(|context| handle(context, slot))?;
+        // A handler that changes nothing takes no sequence.
+        if self.state.records == records && self.state.result.is_none() {
+            self.sequence = sequence;
+        }
+        Ok(())
+    }
+
     fn run_call(&mut self, handle: impl FnOnce(&mut Context) -> Result) -> Result<Vec<u8>> {
         if self.state.result.is_some() {
             return Err("the match has finished".into());
@@ -130,6 +171,7 @@ impl<P: Program> TestMatch<P> {
         handle(&mut context)?;
         context.host.apply_effects(&self.terms, self.state.count_bytes())?;
         (self.state, self.sequence) = (context.host, sequence);
+        self.messages.append(&mut self.state.messages);
         Ok(std::mem::take(&mut self.state.reply))
     }
 }

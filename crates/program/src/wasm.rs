@@ -4,7 +4,7 @@
 
 use std::slice;
 
-use crate::{Context, Program, Result, Tick};
+use crate::{Context, Program, Recipients, Result, Tick};
 
 const ABSENT: usize = usize::MAX;
 const TIMER_SLOT: u32 = u32::MAX;
@@ -23,6 +23,8 @@ unsafe extern "C" {
     safe fn reject(message: *const u8, length: usize);
     safe fn panic(message: *const u8, length: usize);
     safe fn get_remaining_fuel() -> u32;
+    safe fn get_connected_slots() -> u64;
+    safe fn send_message(slots: u64, has_observers: u32, payload: *const u8, length: usize);
     #[link_name = "log_message"]
     safe fn log(message: *const u8, length: usize);
 }
@@ -83,6 +85,18 @@ pub unsafe fn handle_call<P: Program>(frame: *mut u8) {
 pub unsafe fn handle_upgrade<P: Program>(frame: *mut u8) {
     // SAFETY: The caller's obligation.
     unsafe { run_handler(frame, |context, _| P::handle_upgrade(context)) }
+}
+
+/// # Safety
+///
+/// `frame` must be the argument of `leasehold_presence_v1`.
+pub unsafe fn handle_presence<P: Program>(frame: *mut u8) {
+    let handle = |context: &mut Context, frame: &Frame| match frame.input.get_bytes() {
+        Some([1]) => P::handle_connect(context, frame.slot as u8),
+        _ => P::handle_disconnect(context, frame.slot as u8),
+    };
+    // SAFETY: The caller's obligation.
+    unsafe { run_handler(frame, handle) }
 }
 
 #[inline]
@@ -165,6 +179,15 @@ impl Host {
 
     pub fn reply(&mut self, value: &[u8]) {
         reply(value.as_ptr(), value.len());
+    }
+
+    pub fn send_message(&mut self, recipients: Recipients, payload: &[u8]) {
+        let Recipients { slots, has_observers } = recipients;
+        send_message(slots, has_observers.into(), payload.as_ptr(), payload.len());
+    }
+
+    pub fn get_connected_slots(&self) -> u64 {
+        get_connected_slots()
     }
 
     pub fn log(&self, message: &str) {

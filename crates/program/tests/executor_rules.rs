@@ -21,6 +21,7 @@ enum Step {
     Credit(usize, String, u64),
     Finish(usize),
     Reply(usize),
+    Send(usize),
 }
 
 thread_local! {
@@ -43,6 +44,9 @@ impl Program for Script {
                 Step::Credit(source, target, amount) => context.add_credit(source, &target, amount),
                 Step::Finish(length) => context.finish(&vec![0; length]),
                 Step::Reply(length) => context.reply(&vec![0; length]),
+                Step::Send(length) => {
+                    context.send_message(leasehold_program::Recipients::EVERYONE, &vec![0; length])
+                }
             }
         }
         Ok(())
@@ -58,6 +62,7 @@ fn create_machine() -> DelegationMachine {
         sequence: Sequence(0),
         last_tick: 0,
         next_tick_ms: None,
+        connected_slots: 0,
         slots: Vec::new(),
         keys: KeyTable::with_prefixes(
             KeyList::new(KEYS).unwrap(),
@@ -88,6 +93,7 @@ fn apply_steps(machine: &mut DelegationMachine, steps: &[Step]) -> Result<(), Er
             }
             Step::Finish(length) => effects.set_result(vec![0; length])?,
             Step::Reply(length) => effects.set_reply(vec![0; length])?,
+            Step::Send(length) => effects.add_message(Recipients::EVERYONE, vec![0; length])?,
         }
     }
     let (mut encoder, mut operations) = (CallEncoder::new(&keys), Vec::new());
@@ -140,6 +146,10 @@ fn draw_steps(random: &mut StdRng, record_count: usize) -> Vec<Step> {
         36 => (0..(MAX_RECORDS + other as usize).saturating_sub(record_count + 1))
             .map(|number| Step::Create(format!("unit/n{number}"), 0))
             .collect(),
+        37 => match random.random() {
+            true => vec![Step::Send(reply_bytes); 4 + other as usize % 2],
+            false => vec![Step::Send(0); MAX_CALL_MESSAGES + other as usize % 2],
+        },
         _ => vec![Step::Reply(reply_bytes)],
     }
 }

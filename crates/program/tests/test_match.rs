@@ -1,6 +1,6 @@
 //! `TestMatch` refuses what an executor refuses.
 
-use leasehold_program::{Context, Program, Result, TestMatch};
+use leasehold_program::{Context, Program, Recipients, Result, TestMatch};
 
 struct Commands;
 
@@ -105,4 +105,35 @@ fn replaces_the_program_only_if_its_upgrade_succeeds() {
     assert_eq!(game.send_input(0, b"").unwrap(), b"new");
     let game = game.replace_program::<Commands>().unwrap();
     assert_eq!(game.get_value("state"), Some(&b"changed!"[..]));
+}
+
+struct Greeter;
+
+impl Program for Greeter {
+    fn handle_input(context: &mut Context, slot: u8, input: &[u8]) -> Result {
+        context.send_message(Recipients::from_slots(&[slot]), input);
+        if input == b"fail" { Err("it failed".into()) } else { Ok(()) }
+    }
+
+    fn handle_connect(context: &mut Context, slot: u8) -> Result {
+        context.send_message(Recipients::OBSERVERS, &[slot, context.is_connected(slot).into()]);
+        Ok(())
+    }
+
+    fn handle_disconnect(_: &mut Context, _: u8) -> Result {
+        Err("it failed".into())
+    }
+}
+
+#[test]
+fn alternates_presence_also_after_an_error_and_keeps_the_messages_of_successful_calls() {
+    let mut game = TestMatch::<Greeter>::new([("state", None)]);
+    game.send_input(2, b"hello").unwrap();
+    assert!(game.send_input(2, b"fail").is_err());
+    assert_eq!(game.connect_slot(2).unwrap_err(), "slot 2 is connected already");
+    assert_eq!(game.disconnect_slot(2).unwrap_err(), "it failed");
+    game.connect_slot(2).unwrap();
+    let greeting = (Recipients::OBSERVERS, vec![2, 1]);
+    let echo = (Recipients { slots: 0b100, has_observers: false }, b"hello".to_vec());
+    assert_eq!(game.take_messages(), [greeting.clone(), echo, greeting]);
 }

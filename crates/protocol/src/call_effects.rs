@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use crate::limits::{
-    MAX_CALL_BYTES, MAX_CREDITS, MAX_OPERATION_BYTES, MAX_RECORD_BYTES, MAX_RECORDS,
-    MAX_RESULT_BYTES,
+    MAX_CALL_BYTES, MAX_CALL_MESSAGE_BYTES, MAX_CALL_MESSAGES, MAX_CREDITS, MAX_OPERATION_BYTES,
+    MAX_RECORD_BYTES, MAX_RECORDS, MAX_RESULT_BYTES,
 };
 use crate::{
-    Error, KeyIdentity, KeyPreamble, KeyTable, Operation, RecordId, RecordIndex, check_key,
-    check_limit,
+    Error, KeyIdentity, KeyPreamble, KeyTable, Operation, Recipients, RecordId, RecordIndex,
+    check_key, check_limit, check_message_size,
 };
 
 /// An error of a method traps the call.
@@ -22,6 +22,8 @@ pub struct CallEffects {
     credits: Vec<(RecordIndex, String, u64)>,
     pub result: Option<Vec<u8>>,
     pub reply: Option<Vec<u8>>,
+    pub messages: Vec<(Recipients, Vec<u8>)>,
+    message_bytes: usize,
 }
 
 pub fn check_input_size(input: &[u8]) -> Result<(), Error> {
@@ -72,6 +74,14 @@ impl CallEffects {
         check_limit("the reply's size in bytes", reply.len(), MAX_CALL_BYTES)?;
         self.reply = Some(reply);
         Ok(())
+    }
+
+    pub fn add_message(&mut self, recipients: Recipients, payload: Vec<u8>) -> Result<(), Error> {
+        check_message_size(&payload)?;
+        self.message_bytes += payload.len();
+        self.messages.push((recipients, payload));
+        check_limit("the number of messages", self.messages.len(), MAX_CALL_MESSAGES)?;
+        check_limit("the messages' total size in bytes", self.message_bytes, MAX_CALL_MESSAGE_BYTES)
     }
 }
 

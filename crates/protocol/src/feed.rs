@@ -226,6 +226,8 @@ pub struct Grant {
     pub last_tick: u64,
     /// That of the last checkpoint's `ProgramStatus`.
     pub next_tick_ms: Option<u64>,
+    /// Its program's committed view of presence.
+    pub connected_slots: u64,
     /// Those of the predecessor have their ranks, but no counts or epochs.
     pub slots: Vec<SlotState>,
     pub keys: KeyTable,

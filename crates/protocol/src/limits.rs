@@ -56,6 +56,10 @@ pub const MODEL_PART_BYTES: usize = 1024;
 pub const ECHO_BYTES: usize = 1600;
 /// Applies to the input of a call, and to its reply.
 pub const MAX_CALL_BYTES: usize = 16 * 1024;
+pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
+/// The messages of one call, and the sum of their sizes.
+pub const MAX_CALL_MESSAGES: usize = 256;
+pub const MAX_CALL_MESSAGE_BYTES: usize = 64 * 1024;
 /// Each checkpoint repeats the error of a program whose ticks fail.
 pub const MAX_PROGRAM_ERROR_BYTES: usize = 256;
 pub const MIN_TICK_PERIOD: Duration = Duration::from_millis(10);

@@ -19,6 +19,12 @@ pub enum LogEntry<'a> {
     SlotReleased(SlotIndex),
     /// The ledger has unlocked the keys that were released up to this sequence.
     KeysUnlocked(Sequence),
+    /// The program has been told of this change, and its handler has failed or changed nothing.
+    /// It takes no sequence number.
+    Presence {
+        slot: SlotIndex,
+        is_connected: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +74,8 @@ pub enum Origin {
     Timer { tick: u64 },
     /// The migration of a new program, which handles every later call.
     Upgrade { number: u32 },
+    /// The program's handler for this change of its view of presence.
+    Presence { slot: SlotIndex, is_connected: bool },
 }
 
 /// Applies a transaction's write set, and gives each written record `version`. `visit_release`

@@ -107,12 +107,15 @@ pub struct ProgramStatus {
     pub error: Option<String>,
     /// The ledger does not store it.
     pub upgrade: Option<UpgradeResult>,
+    /// The program's view of presence, unless the committed state is known to have it.
+    pub connected_slots: Option<u64>,
 }
 
 crate::define_layout!(ProgramStatus {
     released: [next_tick_ms] error [],
     added: [
         upgrade,
+        connected_slots,
     ],
 });
 

@@ -28,6 +28,14 @@ impl SlotGenerations {
         (0..=SlotIndex::MAX).zip(self.0.iter().copied())
     }
 
+    /// Returns one bit per slot that has been reset since `earlier`.
+    pub fn find_raised_slots(&self, earlier: &Self) -> u64 {
+        let raised = self
+            .iterate_generations()
+            .filter(|&(slot, generation)| generation > earlier.get_generation(slot));
+        raised.fold(0, |slots, (slot, _)| slots | 1u64.unbounded_shl(slot.into()))
+    }
+
     pub fn count_bytes(&self) -> usize {
         size_of_val(&self.0[..])
     }

@@ -58,6 +58,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 sequence: Sequence(1),
                 random_seed: 0,
                 fuel_limit: DEFAULT_FUEL.into(),
+                connected_slots: 0,
                 keys: &keys,
                 records,
             };
@@ -72,6 +73,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         sequence: Sequence(1),
         random_seed: 0,
         fuel_limit: DEFAULT_FUEL.into(),
+        connected_slots: 0,
         keys: &keys,
         records: &matches[0],
     };

@@ -60,6 +60,7 @@ impl Replica {
             sequence: Sequence(1),
             random_seed: u64::from_le_bytes(*seed),
             fuel_limit: DEFAULT_FUEL.into(),
+            connected_slots: 0,
             keys: &self.keys,
             records: &self.matches[self.call_count / 2 % MATCH_COUNT],
         };

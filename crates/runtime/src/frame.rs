@@ -41,6 +41,9 @@ pub(crate) fn write_frame(memory: &mut [u8], call: &Call<'_>) -> Frame {
             (TIMER_SLOT, &[][..], number, elapsed_periods, round_period(number, period))
         }
         Cause::Upgrade => (TIMER_SLOT, &[][..], 0, 0, 0),
+        Cause::Presence { slot, is_connected } => {
+            (slot.into(), if is_connected { &[1][..] } else { &[0] }, 0, 0, 0)
+        }
     };
     let record_count = call.records.len();
     let input_start = TABLE_START + record_count * SPAN_BYTES;

@@ -1,7 +1,9 @@
 //! The functions that a module may import. They only collect effects, and cost fuel by size.
 
 use leasehold_module::{HEADER_BYTES, IMPORT_MODULE};
-use leasehold_protocol::{CallEffects, Error, KeyList, RecordIndex, check_record_index};
+use leasehold_protocol::{
+    CallEffects, Error, KeyList, Recipients, RecordIndex, check_record_index,
+};
 use wasmtime::{Engine, Linker, Memory, Result, Trap};
 
 use crate::frame::ABSENT;
@@ -24,6 +26,7 @@ pub(crate) struct HostState {
     pub memory: Option<Memory>,
     pub keys: Option<KeyList>,
     pub record_count: usize,
+    pub connected_slots: u64,
     pub effects: Effects,
 }
 
@@ -48,7 +51,9 @@ pub(crate) fn create_linker(engine: &Engine) -> Result<Linker<HostState>> {
         .func_wrap(IMPORT_MODULE, "reject", set_rejection)?
         .func_wrap(IMPORT_MODULE, "panic", raise_panic)?
         .func_wrap(IMPORT_MODULE, "log_message", log_message)?
-        .func_wrap(IMPORT_MODULE, "get_remaining_fuel", get_remaining_fuel)?;
+        .func_wrap(IMPORT_MODULE, "get_remaining_fuel", get_remaining_fuel)?
+        .func_wrap(IMPORT_MODULE, "get_connected_slots", get_connected_slots)?
+        .func_wrap(IMPORT_MODULE, "send_message", send_message)?;
     Ok(linker)
 }
 
@@ -174,4 +179,21 @@ fn log_message(mut caller: Caller<'_>, address: u32, length: u32) -> Result<()> 
 fn get_remaining_fuel(mut caller: Caller<'_>) -> Result<u32> {
     charge_fuel(&mut caller, IMPORT_FUEL)?;
     Ok(get_fuel(split_memory(&mut caller)?.0).try_into().unwrap_or(u32::MAX))
+}
+
+fn get_connected_slots(mut caller: Caller<'_>) -> Result<u64> {
+    charge_fuel(&mut caller, IMPORT_FUEL)?;
+    Ok(caller.data().connected_slots)
+}
+
+fn send_message(
+    mut caller: Caller<'_>,
+    slots: u64,
+    has_observers: u32,
+    address: u32,
+    length: u32,
+) -> Result<()> {
+    let payload = read_bytes(&mut caller, address, length)?;
+    let recipients = Recipients { slots, has_observers: has_observers != 0 };
+    Ok(caller.data_mut().effects.call.add_message(recipients, payload)?)
 }

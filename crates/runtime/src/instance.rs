@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use leasehold_module::{
     ADDED_FUNCTION_COUNT, CALL_EXPORT, HEADER_BYTES, INITIALIZE_EXPORT, MAX_STORE_BYTES,
-    MEMORY_BYTES, MEMORY_EXPORT, UPGRADE_EXPORT,
+    MEMORY_BYTES, MEMORY_EXPORT, PRESENCE_EXPORT, UPGRADE_EXPORT,
 };
 use leasehold_protocol::limits::DEFAULT_FUEL;
 use leasehold_protocol::{Error, check_input_size};
@@ -29,6 +29,8 @@ pub struct Program {
     store: Store<HostState>,
     entry_point: TypedFunc<u32, ()>,
     upgrade_entry_point: TypedFunc<u32, ()>,
+    presence_entry_point: Option<TypedFunc<u32, ()>>,
+    observes_presence: bool,
     memory: Memory,
     baseline: Baseline,
     reads_keys: bool,
@@ -68,6 +70,7 @@ impl Program {
             [INITIALIZE_EXPORT, CALL_EXPORT, UPGRADE_EXPORT].map(|name| {
                 instance.get_typed_func(&mut store, name).expect("the instrumentation exports it")
             });
+        let presence_entry_point = instance.get_typed_func(&mut store, PRESENCE_EXPORT).ok();
         set_fuel(memory.data_mut(&mut store), START_FUEL);
         let status = initialize.call(&mut store, 0);
         let flags = take_flags(memory.data_mut(&mut store));
@@ -81,6 +84,9 @@ impl Program {
         Ok(Self {
             entry_point,
             upgrade_entry_point,
+            observes_presence: presence_entry_point.is_some()
+                || module.imports().any(|import| import.name() == "get_connected_slots"),
+            presence_entry_point,
             function_count,
             reads_keys: module
                 .imports()
@@ -90,6 +96,11 @@ impl Program {
             memory,
             baseline,
         })
+    }
+
+    /// If false, the module has no view of presence, and needs no `Cause::Presence`.
+    pub fn observes_presence(&self) -> bool {
+        self.observes_presence
     }
 
     /// Overwrites `output`. The result and `output` depend only on the module and on `call`, unless
@@ -106,14 +117,17 @@ impl Program {
         set_fuel(memory, fuel_limit);
         let frame = write_frame(&mut memory[HEADER_BYTES..], call);
         host.record_count = call.records.len();
+        host.connected_slots = call.connected_slots;
         host.keys = self.reads_keys.then(|| call.keys.get_keys().clone());
         host.start_epoch = get_epoch();
         self.store.set_epoch_deadline(1);
         let entry_point = match call.cause {
-            Cause::Upgrade => &self.upgrade_entry_point,
-            Cause::Input { .. } | Cause::Tick { .. } => &self.entry_point,
+            Cause::Upgrade => Some(&self.upgrade_entry_point),
+            Cause::Presence { .. } => self.presence_entry_point.as_ref(),
+            Cause::Input { .. } | Cause::Tick { .. } => Some(&self.entry_point),
         };
-        let status = entry_point.call(&mut self.store, FRAME_START as u32);
+        let status = entry_point
+            .map_or(Ok(()), |function| function.call(&mut self.store, FRAME_START as u32));
 
         let (memory, HostState { effects, .. }) = self.memory.data_and_store_mut(&mut self.store);
         let (header, memory) = memory.split_at_mut(HEADER_BYTES);
@@ -138,7 +152,7 @@ impl Program {
             ),
         };
         (output.result, output.reply) = (effects.call.result, effects.call.reply);
-        output.log_lines = effects.log_lines;
+        (output.messages, output.log_lines) = (effects.call.messages, effects.log_lines);
 
         let frame = take_frame_range(header, frame.range);
         take_marked_ranges(header, &mut self.marked_ranges);

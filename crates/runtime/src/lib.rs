@@ -16,7 +16,7 @@ mod write_set;
 
 use std::time::Duration;
 
-use leasehold_protocol::{KeyTable, RecordSet, Sequence, SlotIndex};
+use leasehold_protocol::{KeyTable, Recipients, RecordSet, Sequence, SlotIndex};
 
 pub use self::compilation::{
     CodeOptions, CompileError, CompiledModule, MemoryProtection, generate_code,
@@ -40,6 +40,8 @@ pub struct Call<'a> {
     pub sequence: Sequence,
     pub random_seed: u64,
     pub fuel_limit: u64,
+    /// The program's view of presence. It includes the change of a `Cause::Presence`.
+    pub connected_slots: u64,
     pub keys: &'a KeyTable,
     pub records: &'a RecordSet,
 }
@@ -57,6 +59,10 @@ pub enum Cause<'a> {
     },
     /// The first call of a program that replaces another.
     Upgrade,
+    Presence {
+        slot: SlotIndex,
+        is_connected: bool,
+    },
 }
 
 /// What a call produced. After an error, only `log_lines` and `fuel` have a meaning.
@@ -66,6 +72,7 @@ pub struct Output {
     /// Present if the call finishes the match.
     pub result: Option<Vec<u8>>,
     pub reply: Option<Vec<u8>>,
+    pub messages: Vec<(Recipients, Vec<u8>)>,
     pub log_lines: Vec<String>,
     pub fuel: u64,
 }

@@ -135,6 +135,12 @@ impl Context {
         self.cluster.executors.clone().any(|executor| self.has_slow_uplink(executor))
     }
 
+    /// Whether a limit applies to `process` alone, toward any receivers.
+    pub fn has_slow_link(&self, process: ProcessIndex) -> bool {
+        let mut links = self.network.bandwidth.links.iter();
+        links.any(|link| link.bytes_per_s.is_some() && link.senders == (process..process + 1))
+    }
+
     /// Whether what `executor` sends to a voter is limited.
     pub fn has_slow_uplink(&self, executor: ProcessIndex) -> bool {
         self.iterate_uplinks(executor).any(|link| link.bytes_per_s.is_some())

@@ -152,6 +152,7 @@ impl ExecutorNode {
                     (credit.write_count, credit.large_write_count) = (0, 0);
                 }
                 context.restore_commit_ids(&mut response);
+                context.checker.presence.record_reports(&response, context.now);
                 context.write_trace(self.process, format_args!("<- {voter} {response:?}"));
                 self.engine.handle_ledger_response(voter, response, now);
             }

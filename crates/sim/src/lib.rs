@@ -16,6 +16,7 @@ mod link_scenarios;
 mod liveness;
 mod network;
 mod packet_filter;
+mod presence_samples;
 mod probes;
 mod program;
 mod replica_connections;

@@ -12,6 +12,8 @@ use crate::genesis::get_balance_key;
 
 pub const TIMER_KEY_PREFIX: &str = "timer/";
 pub const MAX_TIMER_BYTES: u64 = 6_000;
+/// The bit of the slot whose presence handlers trap.
+pub const TRAPPING_SLOT_BIT: u64 = 1 << 2;
 
 pub struct Module {
     pub bytes: Bytes,
@@ -69,15 +71,23 @@ pub struct TimerRecord {
     pub module_id: u64,
     /// The upgrade of the module with this ID traps.
     pub trapping_id: u64,
-    /// The calls of a module other than `module_id`, and the upgrades of that one.
+    /// The calls of a module other than `module_id`, the upgrades of that one, the inputs of a
+    /// disconnected slot, and the presence handlers that do not alternate.
     pub misfit_count: u64,
+    /// What the presence handlers that have not trapped were told.
+    pub connected_slots: u64,
 }
 
 impl TimerRecord {
     pub fn encode(self) -> Vec<u8> {
         let ticks = [self.period_sum, self.last_tick, self.first_trap, self.growth_bytes];
         let others = [MAX_TIMER_BYTES, self.module_id, self.trapping_id, self.misfit_count];
-        ticks.into_iter().chain(others).flat_map(u64::to_le_bytes).collect()
+        ticks
+            .into_iter()
+            .chain(others)
+            .chain([self.connected_slots])
+            .flat_map(u64::to_le_bytes)
+            .collect()
     }
 
     pub fn decode(value: &[u8]) -> Self {
@@ -90,6 +100,7 @@ impl TimerRecord {
             module_id,
             trapping_id,
             misfit_count,
+            connected_slots,
         ] = std::array::from_fn(|index| u64::from_le_bytes(value.as_chunks().0[index]));
         Self {
             period_sum,
@@ -99,16 +110,21 @@ impl TimerRecord {
             module_id,
             trapping_id,
             misfit_count,
+            connected_slots,
         }
     }
 
-    /// Whether 1 to `max_count` ticks and upgrades can turn the value `earlier` into `later`.
+    /// Whether 1 to `max_count` ticks, upgrades and presence handlers can turn the value `earlier` into `later`.
     pub fn is_reachable(earlier: &[u8], later: &[u8], max_count: u64) -> bool {
-        let (record, Self { last_tick, module_id, .. }) =
+        let (record, Self { last_tick, module_id, connected_slots, .. }) =
             (Self::decode(earlier), Self::decode(later));
-        let header = Self { period_sum: last_tick, last_tick, module_id, ..record }.encode();
+        let header =
+            Self { period_sum: last_tick, last_tick, module_id, connected_slots, ..record }
+                .encode();
         let Some(tail) = later.strip_prefix(&header[..]) else { return false };
-        let Some(max_count) = max_count.checked_sub((module_id != record.module_id).into()) else {
+        let other_count = u32::from(module_id != record.module_id)
+            + (connected_slots ^ record.connected_slots).count_ones();
+        let Some(max_count) = max_count.checked_sub(other_count.into()) else {
             return false;
         };
         if last_tick == record.last_tick {

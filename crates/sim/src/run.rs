@@ -21,6 +21,7 @@ const IDLE_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Three connected, recovered voters must commit a block within this time. It covers two elections
 /// and a snapshot transfer.
 const MAX_STALL: Duration = Duration::from_secs(8);
+const MAX_HEALTHY_BLOCK_AGE: Duration = Duration::from_secs(1);
 
 const MAX_STEP: Duration = Duration::from_millis(200);
 
@@ -215,6 +216,8 @@ impl Run {
             election_count: context.checker.get_election_count(),
             is_electing: self.world.find_current_leader().is_none(),
         });
+        let is_healthy = is_available && self.block_age < MAX_HEALTHY_BLOCK_AGE;
+        self.world.check_presence(is_healthy && !self.faults.is_ledger_degraded());
         let is_stalled = is_available && !has_advanced && !self.faults.is_ledger_degraded();
         self.stall = if is_stalled { self.stall + elapsed } else { Duration::ZERO };
         assert!(self.stall < MAX_STALL, "liveness: a connected quorum commits no block");

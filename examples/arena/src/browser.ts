@@ -20,6 +20,7 @@ import {
   type Session,
 } from "./records.js";
 import {
+  appendChatLine,
   EMPTY_WORLD,
   findElement,
   formatTicks,
@@ -83,6 +84,7 @@ function resetBoards(name?: string): void {
   matchName = name;
   model.live = model.committed = EMPTY_WORLD;
   model.executor = model.standby = undefined;
+  findElement("chat-log").replaceChildren();
 }
 
 function closeConnection(): void {
@@ -120,6 +122,7 @@ async function joinMatch({ name, token }: NonNullable<Session["match"]>): Promis
   try {
     const handle = await current.client.join(token, { subscribe: true });
     current.handle = handle;
+    if (connection === current) model.connectedSlots = handle.connectedSlots;
     handle.addListener(handleCurrentEvent);
     handleCurrentEvent({ type: "connection", connectionState: handle.connectionState });
     handleCurrentEvent({ type: "opened", state: handle.state });
@@ -132,6 +135,7 @@ function handleEvent(event: HandleEvent): void {
   const previousTick = model.live.tick;
   if ("state" in event) model.live = decodeWorld(event.state);
   if (event.type === "connection") model.isConnected = event.connectionState === "connected";
+  if (event.type === "message") appendChatLine(model, event.writer, event.payload);
   if (event.type === "failed_over")
     setNotice(`${event.executor}, the standby, took over. Nothing was lost.`);
   if (event.type === "rolled_back") {
@@ -155,6 +159,19 @@ function sendCommand(...bytes: number[]): void {
     // The handle's events explain the other failures.
     if (error instanceof LeaseholdError && error.code === "overloaded") setNotice(error.message);
   });
+}
+
+/** The text stays in its field unless the executor has passed it on. */
+async function sendChatLine(input: HTMLInputElement): Promise<void> {
+  const [text, handle] = [input.value, connection?.handle];
+  if (text.trim() === "" || !handle) return;
+  input.value = "";
+  try {
+    await handle.sendMessage(text);
+  } catch (error) {
+    input.value ||= text;
+    setNotice(`Your message may not have arrived: ${(error as Error).message}.`);
+  }
 }
 
 /** Unlike the other commands, a surrender is repeated after a refusal or a rollback until it commits. */
@@ -226,8 +243,13 @@ for (const kind of [0, 1]) {
   });
 }
 findElement("surrender").addEventListener("click", () => void sendSurrender());
-// The game server would otherwise notice a closed tab only by its silence.
+findElement("chat").addEventListener("submit", (event) => {
+  event.preventDefault();
+  void sendChatLine(findElement("chat-text") as HTMLInputElement);
+});
+// The game server and the executor would otherwise notice a closed tab only by its silence.
 addEventListener("pagehide", () => {
+  closeConnection();
   if (model.session.lobby) void fetch("cancel", { method: "POST", headers, keepalive: true });
 });
 findElement("live").addEventListener("pointerdown", (event) => {
@@ -236,6 +258,7 @@ findElement("live").addEventListener("pointerdown", (event) => {
 });
 addEventListener("keydown", (event) => {
   const shift = KEY_SHIFTS.get(event.key);
+  if (event.target instanceof HTMLInputElement) return;
   if (!shift || event.altKey || event.metaKey || !isFighting(model)) return;
   event.preventDefault();
   sendCommand(Command.Shift, ...shift);

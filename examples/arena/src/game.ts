@@ -35,6 +35,8 @@ const HOUSE_FUNDS = 1_000_000_000;
 const MATCH_DURATION_MS = 10 * 60_000;
 /** Four full armies need more than the default. */
 const CALL_FUEL = 3_000_000;
+/** Commands and chat share these, so one player cannot flood the others. */
+const PLAYER_RATES = { transactionsPerSecond: 50, bytesPerSecond: 2048 };
 /** The page polls every 400 ms, so a player who is silent for this long has closed the tab. */
 const PRESENCE_TIMEOUT_MS = 5000;
 const RELEASE_TIMEOUT_MS = 10_000;
@@ -299,13 +301,14 @@ export class Game {
     return true;
   }
 
-  /** The token allows inputs on the player's slot, and hides the armies of the other slots. */
+  /** The token allows inputs and chat on the player's slot, and hides the armies of the other slots. */
   #assignSeat(player: Player, match: Match): void {
     const slot = match.playerNames.indexOf(player.name) + 1;
     const prefix = getMatchPrefix(match.name);
     const { keys, prefixes } = describePublicRecords(prefix);
     const readable = { keys, prefixes: [...prefixes, `${prefix}army/${String(slot)}/`] };
-    const token = match.handle.issueToken(slot, { mayCall: true, readable });
+    const rights = { mayCall: true, maySend: true, readable };
+    const token = match.handle.issueToken(slot, { ...rights, ...PLAYER_RATES });
     player.seat = { match, slot, token };
     player.lobby = player.result = undefined;
     void match.handle.closed.then((reason) => {

@@ -13,6 +13,8 @@ import {
 } from "./records.js";
 
 export const EMPTY_WORLD = decodeWorld({ keys: [], values: [] });
+const MAX_CHAT_LENGTH = 200;
+const MAX_CHAT_LINES = 100;
 
 export interface Model {
   session: Session;
@@ -25,6 +27,8 @@ export interface Model {
   executor?: string;
   standby?: string | null;
   isConnected: boolean;
+  /** The other slots that the executor hears, once this page has joined. */
+  connectedSlots?: ReadonlySet<number>;
   /** The actions that await the game server's answer. */
   pendingActions: Set<string>;
   /** The last event or refusal, until it expires or the player acts. */
@@ -69,7 +73,25 @@ function describeStatus({ session, live, isConnected }: Model): string {
   return `${String(Math.ceil(((MAX_TICKS - live.tick) * TICK_MS) / 1000))} s left`;
 }
 
-function renderPlayers({ session, live, swordOwner }: Model): void {
+/** A line is only ever text, because another player's page may send any bytes. */
+export function appendChatLine({ live }: Model, writer: number | null, payload: Uint8Array): void {
+  const line = document.createElement("li");
+  const seat = live.seats.find(({ slot }) => slot === writer);
+  const text = new TextDecoder().decode(payload).slice(0, MAX_CHAT_LENGTH);
+  line.className = `slot-${String(writer ?? 0)}`;
+  line.textContent = writer === null ? text : `${seat?.name ?? "…"}: ${text}`;
+  const log = findElement("chat-log");
+  log.append(line);
+  if (log.childElementCount > MAX_CHAT_LINES) log.firstElementChild?.remove();
+  log.scrollTop = log.scrollHeight;
+}
+
+function renderPlayers({ session, live, swordOwner, isConnected, connectedSlots }: Model): void {
+  const isAbsent = (slot: number, name: string): boolean =>
+    isConnected &&
+    !live.isFinished &&
+    ![session.name, HOUSE].includes(name) &&
+    connectedSlots?.has(slot) === false;
   const createRow = (slot: number, name: string, status: string): HTMLElement => {
     // A match has the sword only if its player owned it when joining.
     const hasSword = name === (session.lobby ? swordOwner : live.swordOwner);
@@ -85,7 +107,8 @@ function renderPlayers({ session, live, swordOwner }: Model): void {
       const orders = live.orders.get(slot);
       const gold = orders ? `, ${String(orders.gold)} gold` : "";
       const base = `base ${String(Math.ceil((100 * health) / BASE_HEALTH))}%${gold}`;
-      return createRow(slot, name, health > 0 ? base : "defeated");
+      const absence = isAbsent(slot, name) ? ", reconnecting…" : "";
+      return createRow(slot, name, health > 0 ? base + absence : "defeated");
     });
   findElement("players").replaceChildren(...rows);
 }
@@ -143,5 +166,6 @@ export function renderPage(model: Model): void {
   liveBoard.draw(live, session.match?.slot);
   ledgerBoard.draw(committed, session.match?.slot);
   renderPlayers(model);
+  findElement("chat").hidden = !session.match;
   renderButtons(model);
 }

@@ -161,9 +161,25 @@ test("returns the same player after a reload, and in a reopened tab", async () =
   await bo.waitForText("#players", /Bo \(you\): base/);
   await bo.waitForText("#wallet", /^90$/);
   await ada.close();
+  await bo.waitForText("#players li", /^Ada.*reconnecting…$/);
   await bo.waitForFunction(async () => (await navigator.locks.query()).held.length === 1);
   ada = await openPage(desktop, url, 60);
   await ada.waitForText("#players", "Ada (you, sword): base");
+  await bo.locator("#players", { hasNotText: "reconnecting" }).waitFor();
+});
+
+test("shows a chat line to every player as text, and moves no army while typing", async () => {
+  const text = '<img src=x onerror="document.title = 1"> <b>gg</b> &amp;';
+  const readTarget = () => ada.locator("#live .target").evaluate((target) => target.outerHTML);
+  const target = await readTarget();
+  await ada.fill("#chat-text", text);
+  for (const key of ["ArrowLeft", "Enter"]) await ada.keyboard.press(key);
+  for (const page of [ada, bo, cy]) {
+    await page.locator("#chat-log li").waitFor();
+    assert.equal(await page.textContent("#chat-log"), `Ada: ${text}`);
+    assert.equal(await page.locator("#chat-log li *").count(), 0);
+  }
+  assert.deepEqual([await ada.inputValue("#chat-text"), await readTarget()], ["", target]);
 });
 
 test("moves each army by its own player's click or touch, and shows a near enemy", async () => {
@@ -286,6 +302,25 @@ test("completes a surrender during a reconnect", async () => {
   await cy.tap("#surrender");
   await cy.waitForText("#notice", "house won the match.");
   assert.ok(cy.notices.some((text) => text.includes("Your surrender is sent again.")));
+});
+
+test("shows a frozen opponent as reconnecting, and pays the other player after its forfeit", async () => {
+  for (const page of [ada, bo]) {
+    await page.click("#play");
+    await page.waitForText("#status", "Lobby");
+  }
+  await ada.click("#start");
+  for (const page of [ada, bo]) await page.waitForText("#status", "s left");
+  await ada.locator("#players", { hasNotText: "reconnecting" }).waitFor();
+  // A page with an open dialog runs no script, so its connection stays open and silent.
+  const dialog = bo.waitForEvent("dialog");
+  await bo.evaluate(() => void setTimeout(() => globalThis.alert("away")));
+  await ada.waitForText("#players li", /^Bo.*reconnecting…$/);
+  await ada.waitForText("#chat-log", "Bo stayed away, and forfeits.");
+  await ada.waitForText("#notice", "You won");
+  await ada.waitForText("#wallet", /^125$/);
+  await (await dialog).dismiss();
+  await bo.waitForText("#notice", "Ada won the match.");
 });
 
 test("reloads an open tab when the server has restarted with another chain", async () => {

@@ -125,6 +125,19 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
             return FormatState(game.AcknowledgeRollback()!);
         case ["token", var slot, var key]:
             return game.IssueToken(int.Parse(slot), new TokenOptions(TokenRule.Put(key)));
+        case ["sender_token", var slot]:
+            return game.IssueToken(int.Parse(slot), new TokenOptions { MaySend = true });
+        case ["send", var text, "observers"]:
+            await game.SendMessageAsync(Encoding.UTF8.GetBytes(text), [], observers: true);
+            return "";
+        case ["send", var text, .. var slots]:
+            await game.SendMessageAsync(Encoding.UTF8.GetBytes(text), slots.Length > 0 ? slots.Select(int.Parse) : null);
+            return "";
+        case ["connected"]:
+            return string.Join(' ', game.ConnectedSlots);
+        case ["leave"]:
+            game.Close();
+            return "";
         case ["observer_token"]:
             return game.IssueObserverToken();
         case ["event", var type]:
@@ -142,6 +155,8 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
 static string? DescribeEvent(string type, HandleEvent handleEvent) => (type, handleEvent) switch
 {
     ("update", UpdateEvent update) => $"{update.Writer} {string.Join(' ', update.ChangedKeys)}",
+    ("presence", PresenceEvent presence) => $"{presence.Slot} {(presence.IsConnected ? "true" : "false")}",
+    ("message", MessageEvent message) => $"{message.Writer?.ToString() ?? "-"} {Encoding.UTF8.GetString(message.Payload)}",
     ("connection", ConnectionEvent connection) => connection.State.ToString().ToLowerInvariant(),
     ("rolled_back", RolledBackEvent rollback) => FormatState(rollback.State),
     ("standby", StandbyEvent standby) => standby.Standby ?? "-",

@@ -111,6 +111,37 @@ describe("on a healthy cluster", { concurrency: 3, timeout: 300_000 }, () => {
       assert.equal(await guest(`apply second put:${board}:bob`), "2");
     });
 
+    test(`${sdk} reports the presence of a player of each SDK, and exchanges messages`, async (context) => {
+      const [run, key] = [await startOwner(context, sdk), `${sdk}/chat`];
+      await run(`delegate game ${key} ${key} subscribe`);
+      for (const [index, guestSdk] of SDKS.entries()) {
+        const [guest, slot] = [await startGuest(context, guestSdk), index + 1];
+        await guest(`join player ${await run(`sender_token game ${slot}`)}`);
+        await guest(`join spectator ${await run("observer_token game")}`);
+        assert.equal(await run("event game presence"), `${slot} true`);
+        assert.equal(await guest("event player presence"), "0 true");
+        assert.equal(await run("connected game"), String(slot));
+        assert.equal(await guest("connected spectator"), "");
+
+        await run(`send game whisper ${slot}`);
+        await run("send game commentary observers");
+        await guest("send player hé€");
+        assert.equal(await guest("event player message"), "0 whisper");
+        assert.equal(await guest("event player message"), `${slot} hé€`);
+        assert.equal(await guest("event spectator message"), "0 commentary");
+        assert.equal(await guest("event spectator message"), `${slot} hé€`);
+        assert.equal(await run("event game message"), `${slot} hé€`);
+
+        await assert.rejects(guest("send spectator text"), { code: "unauthorized" });
+        await assert.rejects(guest("send player text 64"), { code: "too_large" });
+        await assert.rejects(guest(`send player ${"x".repeat(16_385)}`), { code: "too_large" });
+        await guest("leave player");
+        assert.equal(await run("event game presence"), `${slot} false`);
+      }
+      await run(`join silent ${await run(`token game 9 ${key}`)}`);
+      await assert.rejects(run("send silent text"), { code: "unauthorized" });
+    });
+
     test(`${sdk} reads a private record as its owner, and as a guest after the outcome`, async (context) => {
       const [run, guest] = [await startOwner(context, sdk), await startGuest(context, sdk)];
       const key = `${sdk}/private/hand`;

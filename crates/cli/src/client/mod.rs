@@ -5,6 +5,7 @@ mod delegations;
 mod feeds;
 mod keys;
 mod listing;
+mod messages;
 mod output;
 mod programs;
 mod quotas;
@@ -47,6 +48,10 @@ pub enum ClientCommand {
     ReleaseKeys(Invocation<writer::ReleaseKeysArguments>),
     /// Send an input to a delegation's program, and print its reply.
     Call(Invocation<writer::CallArguments>),
+    /// Send a message to a delegation's players and observers. It is stored nowhere.
+    Send(Invocation<messages::SendArguments>),
+    /// Print a delegation's connects, disconnects and messages to observers, until it ends.
+    Listen(Invocation<messages::ListenArguments>),
     /// Deploy, list, try and remove programs: game rules that run on the executor.
     #[command(subcommand)]
     Program(ProgramCommand),
@@ -125,6 +130,8 @@ impl ClientCommand {
             Self::AddKeys(invocation) => invocation.run(keys::add_keys),
             Self::ReleaseKeys(invocation) => invocation.run(writer::release_keys),
             Self::Call(invocation) => invocation.run(writer::call_program),
+            Self::Send(invocation) => invocation.run(messages::send_message),
+            Self::Listen(invocation) => invocation.run(messages::print_events),
             Self::Program(ProgramCommand::Deploy(invocation)) => {
                 invocation.run(programs::deploy_program)
             }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
 use leasehold_client::ReadOptions;
-use leasehold_protocol::limits::{DEFAULT_FUEL, MAX_MODULE_BYTES};
+use leasehold_protocol::limits::{DEFAULT_FUEL, MAX_MODULE_BYTES, MAX_SLOTS};
 use leasehold_protocol::{Answer, DelegationNumber, ProgramHash, Query, SlotIndex};
 use leasehold_runtime::{Call, Cause, CompileError, Output, Program, derive_call_seed};
 use serde_json::json;
@@ -54,6 +54,12 @@ pub struct RunArguments {
     /// Run the module's upgrade instead.
     #[arg(long, conflicts_with = "input")]
     upgrade: bool,
+    /// Run the module's handler for the connect of this slot instead.
+    #[arg(long, value_name = "SLOT", conflicts_with_all = ["input", "upgrade"], value_parser = parse_slot())]
+    connect: Option<SlotIndex>,
+    /// Run its handler for the disconnect of this slot instead.
+    #[arg(long, value_name = "SLOT", conflicts_with_all = ["input", "upgrade", "connect"], value_parser = parse_slot())]
+    disconnect: Option<SlotIndex>,
     /// INPUT is base64.
     #[arg(long, requires = "input")]
     base64: bool,
@@ -63,6 +69,10 @@ pub struct RunArguments {
     /// The limit on the call's fuel [default: the delegation's]
     #[arg(long, value_name = "N")]
     fuel: Option<u32>,
+}
+
+fn parse_slot() -> clap::builder::RangedI64ValueParser<SlotIndex> {
+    clap::value_parser!(SlotIndex).range(..MAX_SLOTS as i64)
 }
 
 fn read_module(file: &Path) -> Result<Vec<u8>> {
@@ -87,13 +97,15 @@ pub(super) async fn deploy_program(context: &Context, arguments: DeployArguments
 }
 
 pub(super) async fn run_program(context: &Context, arguments: RunArguments) -> Result {
-    let RunArguments { file, number, input, upgrade, base64, slot, fuel } = arguments;
+    let RunArguments { file, number, input, upgrade, connect, disconnect, base64, slot, fuel } =
+        arguments;
     let input = input.map(|input| decode_input(&input, base64)).transpose()?;
     let mut program = Program::compile(&read_module(&file)?).map_err(|error| match error {
         CompileError::Program(error) => Failure::from(leasehold_client::Error::from(error)),
         CompileError::Host(reason) => Failure::new("unavailable", reason),
     })?;
-    let terms = context.client.get_delegation(number).await?.terms.program;
+    let info = context.client.get_delegation(number).await?;
+    let terms = info.terms.program;
     let query = context.client.query(Query::Checkpoint(number), ReadOptions::default());
     let (_, Answer::Checkpoint(Some(state))) = query.await? else {
         let message = format!("the ledger no longer has the checkpoint of delegation {number}");
@@ -102,15 +114,28 @@ pub(super) async fn run_program(context: &Context, arguments: RunArguments) -> R
     let period = terms.and_then(|terms| terms.get_tick_period()).unwrap_or_default();
     let (sequence, public_seed) = (state.sequence + 1, terms.and_then(|terms| terms.random_seed));
     let fuel_limit = fuel.or(terms.map(|terms| terms.fuel_limit)).unwrap_or(DEFAULT_FUEL);
+    // Every slot that the delegation has used counts as connected.
+    let used_slots = info
+        .slots
+        .iter()
+        .map(|state| state.slot)
+        .chain(connect)
+        .chain(input.as_ref().map(|_| slot));
+    let connected_slots = used_slots.filter(|&slot| Some(slot) != disconnect);
     let call = Call {
         cause: match &input {
             Some(input) => Cause::Input { slot, input },
             None if upgrade => Cause::Upgrade,
+            None if let Some(slot) = connect.or(disconnect) => {
+                Cause::Presence { slot, is_connected: connect.is_some() }
+            }
             None => Cause::Tick { number: 1, elapsed_periods: 1, period },
         },
         sequence,
         random_seed: public_seed.map_or_else(rand::random, |seed| derive_call_seed(seed, sequence)),
         fuel_limit: fuel_limit.into(),
+        connected_slots: connected_slots
+            .fold(0, |bits, slot| bits | 1u64.unbounded_shl(slot.into())),
         keys: &state.keys,
         records: &state.records,
     };

@@ -69,6 +69,9 @@ struct ScopeArguments {
     /// Call the delegation's program.
     #[arg(long)]
     call: bool,
+    /// Send messages to the other players and the observers.
+    #[arg(long)]
+    send: bool,
     /// The total size to which the holder may grow the records of --put.
     #[arg(long, value_name = "BYTES", default_value_t = TokenOptions::default().max_bytes)]
     max_bytes: u32,
@@ -97,7 +100,10 @@ impl ScopeArguments {
         );
         let readable = Some(KeySet { keys: self.read, prefixes: self.read_prefix })
             .filter(|set| *set != KeySet::default());
-        if options.rules.is_empty() && readable.is_none() && !self.finish && !self.call {
+        if options.rules.is_empty()
+            && readable.is_none()
+            && !(self.finish || self.call || self.send)
+        {
             return Err(Failure::from_usage(
                 "a token allows only what it lists: pass --patch KEY, --put KEY or another right",
             ));
@@ -108,6 +114,7 @@ impl ScopeArguments {
             is_filter_only: self.filter_only,
             may_finish,
             may_call: self.call,
+            may_send: self.send,
             max_bytes,
             transactions_per_s,
             bytes_per_s,

@@ -87,6 +87,7 @@ impl Link {
             ExecutorRequest::Apply { .. }
                 | ExecutorRequest::Finish { .. }
                 | ExecutorRequest::Read { .. }
+                | ExecutorRequest::SendMessage { .. }
         ));
         if let ExecutorRequest::Apply { channel, .. } = *request {
             self.coalescer.unwritten_channel = Some(channel);

@@ -22,6 +22,7 @@ impl Handle {
     /// Does whatever is due. Returns whether the handle needs this call again on the next tick.
     pub fn advance_phase(&mut self, context: &mut Context) -> bool {
         let now = context.environment.now;
+        self.fail_lost_messages(context);
         if matches!(self.phase, Phase::Delegating | Phase::Closed(_)) {
             return false;
         }
@@ -33,6 +34,7 @@ impl Handle {
         }
         self.refuse_stale_transactions(context);
         let is_answered = self.outcomes.pipeline.get_in_flight_count() == 0
+            && self.unanswered_message_count == 0
             && (!self.outcomes.is_recovering() || matches!(self.phase, Phase::Ended(_)));
         if matches!(self.admission, Admission::Draining) && is_answered {
             self.admission.start_closing(create_release_error());

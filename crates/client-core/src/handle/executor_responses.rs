@@ -72,6 +72,13 @@ impl Handle {
             ExecutorResponse::Addition { sequence, id, writes, .. } => {
                 self.handle_update(context, sequence, (None, Some(id)), writes);
             }
+            ExecutorResponse::Presence { presence, .. } => self.report_presence(context, presence),
+            ExecutorResponse::Message { writer, payload, .. } => {
+                self.handle_message(context, writer, payload);
+            }
+            ExecutorResponse::MessageAnswered { error, .. } => {
+                self.complete_message(context, error.map_or(Ok(()), |error| Err((*error).into())));
+            }
             ExecutorResponse::Replied { number, value, .. } => {
                 self.outcomes.report_reply(&mut context.environment, number, value);
             }
@@ -143,7 +150,7 @@ impl Handle {
 
     fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
         self.raise_slot_generations(&opened.slot_generations);
-        let Opened { snapshot, watermark, writer, standby, .. } = opened;
+        let Opened { snapshot, watermark, writer, standby, presence, .. } = opened;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let Channel::Opening(address) = *channel else { return };
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
@@ -182,6 +189,7 @@ impl Handle {
             self.options.is_subscribed.then(|| SubscriberPosition::from_state(&state));
         self.outcomes.emit_event(&mut context.environment, Event::Opened(Arc::new(state)));
         self.set_standby(context, standby);
+        self.report_presence(context, presence);
         self.reads.repeat_all();
         self.send_transactions(context);
         self.send_reads(context);

@@ -78,6 +78,8 @@ impl Handle {
             private_prefixes: Default::default(),
             public: Default::default(),
             connection_state: ConnectionState::Connected,
+            connected_slots: 0,
+            unanswered_message_count: 0,
             credential,
             options,
         };

@@ -15,6 +15,7 @@ mod executor_responses;
 mod group;
 mod ledger_responses;
 mod lifecycle;
+mod messages;
 mod outcomes;
 mod ownership;
 mod pipeline;
@@ -120,6 +121,9 @@ pub(crate) struct Handle {
     /// The last `Started` and `Connection` events.
     started: Option<Arc<Started>>,
     connection_state: ConnectionState,
+    /// The slots whose last `Presence` event was a connect.
+    pub connected_slots: u64,
+    unanswered_message_count: u16,
     /// The value of `started` at the last `Opened`.
     opened: Option<Arc<Started>>,
     /// The executor has announced the delegation's end on an open channel, after every update.

@@ -1,8 +1,8 @@
-//! Tells the application where a handle runs, and whether it is connected.
+//! Tells the application where a handle runs, and whether it and the other slots are connected.
 
 use std::sync::Arc;
 
-use leasehold_protocol::{Assignment, Continuation};
+use leasehold_protocol::{Assignment, Continuation, Presence, iterate_slots};
 
 use leasehold_protocol::Error::Unavailable;
 
@@ -59,6 +59,15 @@ impl Handle {
         };
         if std::mem::replace(&mut self.connection_state, state) != state {
             self.outcomes.emit_event(&mut context.environment, Event::Connection(state));
+        }
+    }
+
+    pub(super) fn report_presence(&mut self, context: &mut Context, presence: Presence) {
+        let own_bit = self.options.slot.map_or(0, |slot| 1u64.unbounded_shl(slot.into()));
+        let slots = presence.update_view(self.connected_slots) & !own_bit;
+        for slot in iterate_slots(std::mem::replace(&mut self.connected_slots, slots) ^ slots) {
+            let event = Event::Presence { slot, is_connected: slots >> slot & 1 == 1 };
+            self.outcomes.emit_event(&mut context.environment, event);
         }
     }
 

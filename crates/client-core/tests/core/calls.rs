@@ -242,6 +242,7 @@ impl Model {
         }
         while let Some((_, result)) = self.fixture.core.poll_call_result() {
             match result {
+                CallResult::MessageSent(_) => unreachable!("the test sends no message"),
                 CallResult::ReadFailed(error) => self.record_result(Step::Read, Err(error)),
                 CallResult::TokenRenewed(_) => unreachable!("no step renews a token"),
                 CallResult::Revoked(result) => self.record_result(Step::Revoke, result.map(drop)),

@@ -60,6 +60,7 @@ fn opens_a_delegation_whose_snapshot_takes_longer_than_every_timeout() {
     let channel = take_opens(&mut fixture)[0].channel;
     let opened = Box::new(Opened {
         slot_generations: Default::default(),
+        presence: Default::default(),
         standby: None,
         snapshot: Snapshot {
             keys: KeyTable::new(KeyList::new(["a"]).unwrap()),

@@ -76,6 +76,7 @@ pub fn create_opened(open: &Open, sequence: Sequence, addition_count: u32) -> Op
     let grant = SlotGrant { epoch: 0, rank: RANK, count: sequence.0, last_sequence: sequence };
     Opened {
         slot_generations: Default::default(),
+        presence: Default::default(),
         standby: None,
         snapshot: create_snapshot(sequence, addition_count),
         watermark: Watermark { sequence: Sequence(0), height: Height(0), count: 0 },

@@ -1,6 +1,6 @@
 //! The methods of a handle.
 
-use leasehold_client::{Delegation, Result, TokenOptions};
+use leasehold_client::{Delegation, Recipients, Result, TokenOptions};
 
 use super::open::Payment;
 use super::token::read_token_options;
@@ -53,6 +53,15 @@ pub fn create_handle_call(
         "renew_token" => {
             let token: String = arguments.take("token")?;
             to_call(async move { handle.renew_token(token).await })
+        }
+        "send_message" => {
+            let payload: Box<[u8]> = arguments.take("payload")?;
+            let mut recipients = match arguments.take::<Option<Vec<_>>>("slots")? {
+                Some(slots) => Recipients::from_slots(&slots)?,
+                None => Recipients::EVERYONE,
+            };
+            arguments.take_into("observers", &mut recipients.has_observers)?;
+            to_call(async move { handle.send_message(recipients, &payload).await })
         }
         // The remaining methods complete at once.
         "request_checkpoint" => to_call(async move {

@@ -18,6 +18,7 @@ pub fn read_token_options(arguments: &mut Arguments) -> Result<TokenOptions> {
     arguments.take_into("filter_only", &mut options.is_filter_only)?;
     arguments.take_into("may_finish", &mut options.may_finish)?;
     arguments.take_into("may_call", &mut options.may_call)?;
+    arguments.take_into("may_send", &mut options.may_send)?;
     arguments.take_into("max_bytes", &mut options.max_bytes)?;
     arguments.take_into("transactions_per_second", &mut options.transactions_per_s)?;
     arguments.take_into("bytes_per_second", &mut options.bytes_per_s)?;

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::{
-    Access, DelegationNumber, KeyList, Placement, RecordIndex, Sequence, SlotIndex, TokenOptions,
+    Access, DelegationNumber, KeyList, Placement, Recipients, RecordIndex, Sequence, SlotIndex,
+    TokenOptions, iterate_slots,
 };
 use tokio::sync::oneshot;
 
@@ -168,6 +169,31 @@ impl Delegation {
         result: &[u8],
     ) -> Result<TransactionNumber> {
         self.get_driver().submit_transaction(self.get_id(), transaction, Some(result))
+    }
+
+    /// Sends `payload` at once to the `recipients` that are connected, as an
+    /// [`Event::Message`](crate::Event::Message). A token needs `may_send`.
+    ///
+    /// The future completes when the executor has passed it on. A message is never queued or
+    /// repeated: without a connection it is `unavailable`, and above the token's rates `overloaded`.
+    pub fn send_message(
+        &self,
+        recipients: Recipients,
+        payload: &[u8],
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let (answer, registration) =
+            (self.driver.send_message(self.id, recipients, payload), self.registration.clone());
+        async move {
+            let _registration = registration;
+            receive_result(answer).await
+        }
+    }
+
+    /// Returns the other slots whose holders are connected.
+    /// [`Event::Presence`](crate::Event::Presence) reports their changes.
+    pub fn list_connected_slots(&self) -> Vec<SlotIndex> {
+        iterate_slots(self.driver.update_core(|core, _| core.get_connected_slots(self.id)))
+            .collect()
     }
 
     /// Requests a checkpoint of the submitted transactions ahead of the interval.

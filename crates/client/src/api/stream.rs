@@ -15,7 +15,7 @@ pub type TaggedEvent = (u64, Event);
 /// Receives the events of any number of handles of one client.
 ///
 /// No outcome is ever dropped. Instead, while 2^20 events are unread, the stream's handles refuse
-/// transactions with `Overloaded` and drop subscription updates.
+/// transactions with `Overloaded` and drop updates and messages.
 pub struct EventStream {
     pub(crate) driver: Arc<Driver>,
     pub(crate) id: StreamId,

@@ -18,8 +18,8 @@ use std::time::Duration;
 pub use host::Host;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    self as protocol, Answer, Body, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
-    WatchBlock, WatchFilter,
+    self as protocol, Answer, Body, Height, NodeIndex, NodeStatus, Query, Recipients, SigningKey,
+    Time, WatchBlock, WatchFilter,
 };
 use rustc_hash::FxHashMap;
 use sleep::Sleepers;
@@ -331,6 +331,22 @@ impl Driver {
         receiver
     }
 
+    pub fn send_message(
+        &self,
+        id: HandleId,
+        recipients: Recipients,
+        payload: &[u8],
+    ) -> oneshot::Receiver<Result<()>> {
+        let (sender, receiver) = oneshot::channel();
+        let shared = &mut *self.lock();
+        match shared.core.send_message(id, recipients, payload) {
+            Ok(()) => shared.waiters[id].get_futures().messages.push_back(sender),
+            Err(error) => drop(sender.send(Err(error))),
+        }
+        shared.perform_actions();
+        receiver
+    }
+
     pub fn revoke_handle(&self, id: HandleId) -> oneshot::Receiver<Result<bool>> {
         let (sender, receiver) = oneshot::channel();
         self.update(|shared, now| {
@@ -420,6 +436,9 @@ impl Shared {
                 }
                 CallResult::TokenRenewed(result) => {
                     waiters::send_result(futures.renewal.take(), result)
+                }
+                CallResult::MessageSent(result) => {
+                    waiters::send_result(futures.messages.pop_front(), result)
                 }
                 CallResult::Resumed(result) => {
                     waiters::send_result(futures.resumes.pop_front(), result)

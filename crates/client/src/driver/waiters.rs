@@ -14,9 +14,9 @@ use tokio::sync::oneshot::{self, Receiver, Sender};
 
 use crate::{Committed, Error, Event, Result, State, TaggedEvent, TransactionNumber};
 
-/// Beyond this many unread events, a stream's handles refuse transactions and drop updates.
+/// Beyond this many unread events, a stream's handles refuse transactions, and drop updates and messages.
 const STREAM_CAPACITY: usize = 1 << 20;
-/// Updates are also dropped beyond this many unread bytes of them.
+/// Those are also dropped beyond this many unread bytes of them.
 const MAX_UPDATE_BYTES: usize = 64 * 1024 * 1024;
 
 slotmap::new_key_type! {
@@ -57,6 +57,7 @@ impl Stream {
 fn get_update_bytes(event: &Event) -> usize {
     match event {
         Event::Update(update) => update.operations.len(),
+        Event::Message { payload, .. } => payload.len(),
         _ => 0,
     }
 }
@@ -86,6 +87,7 @@ pub(super) struct Futures {
     pub revokes: VecDeque<Sender<Result<bool>>>,
     pub resumes: VecDeque<Sender<Result<Arc<State>>>>,
     pub renewal: Option<Sender<Result<()>>>,
+    pub messages: VecDeque<Sender<Result<()>>>,
     pub closures: Vec<Sender<Result<Infallible>>>,
 }
 
@@ -152,8 +154,13 @@ impl Waiters {
             // The subscriber is current again, so it must be told of the next dropped update.
             self.is_dropping_updates = false;
         }
-        if let Event::Update(update) = &event {
-            let is_dropping = stream.is_full || stream.update_bytes > MAX_UPDATE_BYTES;
+        let is_dropping = stream.is_full || stream.update_bytes > MAX_UPDATE_BYTES;
+        if let Event::Message { payload, .. } = &event {
+            if is_dropping {
+                return;
+            }
+            stream.update_bytes += payload.len();
+        } else if let Event::Update(update) = &event {
             match (std::mem::replace(&mut self.is_dropping_updates, is_dropping), is_dropping) {
                 (true, true) => return,
                 (false, true) => event = Event::UpdatesDropped,

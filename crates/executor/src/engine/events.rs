@@ -313,8 +313,8 @@ impl Engine {
                 self.voters.transfers.loader.set_terms(number, &terms);
                 if let Some(index) = self.delegations.find_index(number) {
                     let has_upgrade = self.delegations[index].terms.upgrade != terms.upgrade;
-                    let has_reset =
-                        self.delegations[index].terms.slot_generations != terms.slot_generations;
+                    let reset_slots = (terms.slot_generations)
+                        .find_raised_slots(&self.delegations[index].terms.slot_generations);
                     self.delegations.set_terms(index, terms);
                     // The row of a recovery runs no program.
                     if has_upgrade && self.delegations[index].offer.is_none() {
@@ -323,7 +323,11 @@ impl Engine {
                     }
                     let height = self.feed.get_height();
                     self.channels.recheck_tokens(&mut self.delegations, index, height);
-                    if has_reset {
+                    if reset_slots != 0 {
+                        self.channels.disconnect_vacant_slots(
+                            (index, &mut self.delegations[index]),
+                            reset_slots,
+                        );
                         self.channels.announce_slot_reset(&mut self.delegations, index);
                     }
                 }

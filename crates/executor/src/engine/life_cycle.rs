@@ -116,6 +116,7 @@ impl Engine {
 
     /// Starts the program of a new row of the table, and its replication.
     fn serve_delegation(&mut self, index: DelegationIndex, group: Option<GroupId>, now: Time) {
+        self.channels.presence.add_delegation(index, &mut self.delegations[index]);
         self.programs.add_match(self.delegations.get_incarnation(index), &self.delegations[index]);
         if let Some((group, (standby, mut context))) = group.zip(self.borrow_standby(now)) {
             standby.groups.add_member(&mut context, group, index);

@@ -11,7 +11,7 @@
 //! | `HandBacks` | The progress of each revoked delegation, without which its standby takes over |
 //! | `Recoveries` | The frozen state of reverted delegations |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
-//! | `Channels` | Client connections, their channels and tokens, and the outputs that wait for a standby |
+//! | `Channels` | Client connections, their channels, tokens and presence, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
 //! | `Echoes` | The keys and numbers of the datagrams that answer the voters' probes |
 //! | `LeaseKeeper` | The registration, the self-fence and the time of the next renewal |
@@ -51,6 +51,7 @@ pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
 use self::clients::channels::Channels;
 use self::clients::connection::Connection;
 pub use self::clients::connection::ConnectionId;
+use self::clients::presence::PresenceContext;
 use self::hand_backs::HandBacks;
 use self::ledger::echoes::Echoes;
 use self::ledger::feed::Feed;
@@ -191,6 +192,9 @@ impl Engine {
             self.check_writers(now);
             self.prioritize_uploads(now);
         }
+        if now >= self.channels.presence.get_deadline() && !self.feed.has_pending_blocks() {
+            self.check_presence(now);
+        }
         // No tick runs during a suspension, so late ticks are no reason to wait.
         if self.lease.is_reported_suspended()
             || self.programs.admit_checkpoint_slice(self.has_waiting_ticks(), now)
@@ -232,6 +236,7 @@ impl Engine {
         self.voters
             .get_deadline()
             .min(if is_idle { Time::MAX } else { self.unreachable.get_deadline() })
+            .min(if is_idle { Time::MAX } else { self.channels.presence.get_deadline() })
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
             .min(self.echoes.get_deadline())
@@ -241,8 +246,19 @@ impl Engine {
             .min(self.channels.connections.get_heartbeat_deadline())
     }
 
+    fn check_presence(&mut self, now: Time) {
+        let context = PresenceContext {
+            now,
+            height: self.feed.get_height(),
+            is_suspended: self.lease.is_suspended(now),
+            is_reported: &|number| self.unreachable.has_report(number),
+        };
+        self.channels.check_presence(&mut self.delegations, &context);
+    }
+
     fn run_programs(&mut self, now: Time) {
         let Self { delegations, channels, transition, counters, programs, .. } = self;
+        programs.follow_presence(channels, now);
         programs.modules.continue_read(&mut self.voters, self.feed.get_height(), now);
         if !self.lease.is_suspended(now) {
             programs.run_ticks(&mut TickContext {
@@ -352,6 +368,7 @@ impl Engine {
             counters: &mut self.counters,
         };
         let remainder = turn.handle_requests(requests);
+        self.programs.follow_presence(&mut self.channels, now);
         self.accept_streams(now);
         remainder
     }

@@ -50,6 +50,10 @@ impl UnreachableReports {
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
 
+    pub fn has_report(&self, number: DelegationNumber) -> bool {
+        self.reports.contains_key(&number)
+    }
+
     pub fn remove_report(&mut self, number: DelegationNumber) {
         self.reports.remove(&number);
     }

@@ -86,11 +86,14 @@ impl Fixture {
         self.send_requests(connection, &[request]);
     }
 
-    /// Returns the pending messages other than heartbeats and requests for a ping.
+    /// Returns the pending messages other than heartbeats, presence and requests for a ping.
     pub fn receive_responses(&mut self, connection: ConnectionId) -> Vec<Response> {
         let mut responses = self.receive_messages(connection);
         responses.retain(|response| {
-            !matches!(response, Response::Heartbeat { .. } | Response::PingRequest)
+            !matches!(
+                response,
+                Response::Heartbeat { .. } | Response::Presence { .. } | Response::PingRequest
+            )
         });
         responses
     }

@@ -236,6 +236,7 @@ fn prepare_checkpoint(
         sequence: checkpoint.get_sequence(),
         last_tick: checkpoint.last_tick,
         program_status: checkpoint.program_status.clone(),
+        connected_slots: checkpoint.get_connected_slots().unwrap_or(base.connected_slots),
         committed_height: height,
         slots,
         contents,
@@ -336,6 +337,7 @@ fn check_progress(
         None if *transaction_count == 0
             && !covers_addition
             && !has_fence
+            && checkpoint.get_connected_slots().is_none()
             && error_bytes.is_none() =>
         {
             "is not final and has no transaction".to_owned()

@@ -46,10 +46,11 @@ impl State {
             revoke_height: None,
             sequence: predecessor.sequence,
             last_tick: predecessor.last_tick,
+            connected_slots: predecessor.connected_slots,
             program_status: (predecessor.get_next_tick_ms())
                 .map(|time| time.saturating_add(skipped_ms))
                 .map(|time| {
-                    Box::new(ProgramStatus { next_tick_ms: Some(time), error: None, upgrade: None })
+                    Box::new(ProgramStatus { next_tick_ms: Some(time), ..Default::default() })
                 }),
             committed_height: assignment.start_height,
             slots: predecessor.slots.iter().map(inherit_slot).collect(),

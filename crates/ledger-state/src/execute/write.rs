@@ -218,6 +218,7 @@ impl PendingBlock {
             last_tick: 0,
             program_status: None,
             upgrade_error: None,
+            connected_slots: 0,
             committed_height: assignment.start_height,
             slots: Arc::default(),
             contents,

@@ -29,7 +29,7 @@ fn restores_keep_the_time_to_a_tick_and_to_an_abandonment_and_repeat_no_lease_id
     let mut ledger = create_ledger();
     let Assignment { number, lease, .. } = ledger.delegate_keys("match", &["pool"]);
     let program_status =
-        Some(Box::new(ProgramStatus { next_tick_ms: Some(DAY_MS), error: None, upgrade: None }));
+        Some(Box::new(ProgramStatus { next_tick_ms: Some(DAY_MS), ..Default::default() }));
     let checkpoint = Checkpoint { program_status, ..ledger.create_update(number, "0", None) };
     ledger.commit_checkpoint(lease, checkpoint).unwrap();
     pay_credit(&mut ledger, "pool", 5);

@@ -137,8 +137,7 @@ fn only_a_failure_of_its_host_makes_a_successor_avoid_a_lease_of_its_region() {
         let first = ledger.submit_delegate(create_request("match", Some("eu"))).unwrap();
         let leases = [(); 2].map(|()| {
             let Assignment { number, lease, .. } = get_latest(&ledger, first).assignment;
-            let status =
-                ProgramStatus { next_tick_ms: None, error: Some(error.to_owned()), upgrade: None };
+            let status = ProgramStatus { error: Some(error.to_owned()), ..Default::default() };
             let moved = ledger.create_update(number, "", Some(Ending::Moved));
             let checkpoint = Checkpoint { program_status: Some(Box::new(status)), ..moved };
             ledger.commit_checkpoint(lease, checkpoint).unwrap();

@@ -42,6 +42,10 @@ pub struct DelegationMachine {
     key_state: Option<Box<KeyState>>,
     /// The number and the sequence of the last upgrade of its program in this delegation.
     last_upgrade: Option<Box<(u32, Sequence)>>,
+    /// Its program's view of presence, with one bit per slot.
+    connected_slots: u64,
+    /// A checkpoint with at least this sequence has that view.
+    presence_sequence: Sequence,
 }
 
 /// The source of a transaction.
@@ -54,6 +58,11 @@ pub enum Writer {
     Timer,
     /// The migration of a new program.
     Upgrade,
+    /// The program's handler for this change of its view of presence.
+    Presence {
+        slot: SlotIndex,
+        is_connected: bool,
+    },
 }
 
 impl From<SlotPosition> for Writer {
@@ -66,7 +75,8 @@ impl From<SlotPosition> for Writer {
 /// A writer's transaction.
 #[derive(Clone, Copy, Debug)]
 pub struct Submission<'a> {
-    /// Must be the slot's count plus 1, or above the timer's last tick or the last upgrade.
+    /// Must be the slot's count plus 1, or above the timer's last tick or the last upgrade. A change
+    /// of presence has no number.
     pub number: u64,
     pub operations: &'a [u8],
     /// Makes this transaction the last.
@@ -144,6 +154,8 @@ impl DelegationMachine {
             overhead_bytes: 0,
             key_state: None,
             last_upgrade: None,
+            connected_slots: grant.connected_slots,
+            presence_sequence: Sequence::ZERO,
         };
         if !grant.temporary.is_empty() {
             machine.key_state.get_or_insert_default().temporary = grant.temporary.clone();
@@ -179,6 +191,24 @@ impl DelegationMachine {
     /// Returns the number and the sequence of the last upgrade in this delegation.
     pub fn get_last_upgrade(&self) -> Option<(u32, Sequence)> {
         self.last_upgrade.as_deref().copied()
+    }
+
+    #[inline]
+    pub fn get_connected_slots(&self) -> u64 {
+        self.connected_slots
+    }
+
+    /// Returns the view of presence, if the checkpoint at `committed_sequence` may lack it.
+    pub fn find_uncommitted_presence(&self, committed_sequence: Sequence) -> Option<u64> {
+        (committed_sequence < self.presence_sequence).then_some(self.connected_slots)
+    }
+
+    /// Changes the view of presence without a transaction.
+    pub fn set_presence(&mut self, slot: SlotIndex, is_connected: bool) -> LogEntry<'static> {
+        let bit = 1u64.unbounded_shl(slot.into());
+        self.connected_slots = self.connected_slots & !bit | if is_connected { bit } else { 0 };
+        self.presence_sequence = self.sequence + 1;
+        LogEntry::Presence { slot, is_connected }
     }
 
     #[inline]
@@ -236,6 +266,7 @@ impl DelegationMachine {
                 self.get_slots()[usize::from(slot)].get_count() + 1
             }
             Writer::Timer => number.max(self.last_tick + 1),
+            Writer::Presence { .. } => number,
             Writer::Upgrade => {
                 number.max(self.get_last_upgrade().map_or(0, |(last, _)| u64::from(last)) + 1)
             }
@@ -284,6 +315,7 @@ impl DelegationMachine {
             }
             Writer::Timer => Origin::Timer { tick: number },
             Writer::Upgrade => Origin::Upgrade { number: number as u32 },
+            Writer::Presence { slot, is_connected } => Origin::Presence { slot, is_connected },
         };
         let entry = TransactionEntry { sequence: self.sequence, origin, writes, result, credits };
         Ok(Applied { entry, write_count })
@@ -348,6 +380,11 @@ impl DelegationMachine {
             Writer::Upgrade => {
                 self.last_upgrade = Some(Box::new((number as u32, self.sequence)));
                 Origin::Upgrade { number: number as u32 }
+            }
+            Writer::Presence { slot, is_connected } => {
+                self.set_presence(slot, is_connected);
+                self.presence_sequence = self.sequence;
+                Origin::Presence { slot, is_connected }
             }
         }
     }
@@ -421,6 +458,9 @@ impl DelegationMachine {
                     }
                     Origin::Timer { tick } => (Some(Writer::Timer), tick),
                     Origin::Upgrade { number } => (Some(Writer::Upgrade), number.into()),
+                    Origin::Presence { slot, is_connected } => {
+                        (Some(Writer::Presence { slot, is_connected }), 0)
+                    }
                 };
                 let writer = writer.filter(|_| sequence == self.sequence + 1);
                 let writer = writer.ok_or_else(|| create_error(self))?;
@@ -437,6 +477,7 @@ impl DelegationMachine {
             }
             LogEntry::Addition(entry) => self.replay_addition(&entry)?,
             LogEntry::KeysUnlocked(sequence) => _ = self.complete_releases(sequence),
+            LogEntry::Presence { slot, is_connected } => _ = self.set_presence(slot, is_connected),
             LogEntry::SlotClaimed(claim) => _ = self.claim_slot(&claim)?,
             LogEntry::SlotReleased(slot) => {
                 self.release_slot(self.find_slot(slot).ok_or_else(|| create_error(self))?);

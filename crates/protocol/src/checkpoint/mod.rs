@@ -21,7 +21,7 @@ pub struct Checkpoint {
     /// Must equal the ledger's committed sequence, after [`Self::unfold_base`].
     pub base_sequence: Sequence,
     /// The new sequence less the base, which is shorter. Only a final checkpoint, and one that
-    /// covers an addition or reports a program's error or upgrade, may have 0.
+    /// covers an addition or reports a program's error, upgrade or presence, may have 0.
     pub transaction_count: u64,
     /// The number of the last applied tick, or 0 if there was none.
     pub last_tick: u64,
@@ -153,6 +153,10 @@ impl Checkpoint {
 
     pub fn get_upgrade_result(&self) -> Option<&crate::UpgradeResult> {
         self.program_status.as_ref()?.upgrade.as_ref()
+    }
+
+    pub fn get_connected_slots(&self) -> Option<u64> {
+        self.program_status.as_ref()?.connected_slots
     }
 
     /// Counts its delegation and the target of each credit.

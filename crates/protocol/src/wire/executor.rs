@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{OpenStream, StreamStatus};
-use crate::varint::Reader;
+use super::{OpenStream, StreamStatus, append_value};
+use crate::varint::{Reader, write_varint};
 use crate::{
     AdditionId, Assignment, End, Error, GroupEpoch, GroupId, Height, HolderRank, KeyTable, LeaseId,
-    Origin, RecordSet, Sequence, SlotIndex, Version,
+    Origin, Presence, Recipients, RecordSet, Sequence, SlotIndex, Version,
 };
 
 /// Chosen by the client, and unique among the connection's open channels. The executor indexes a
@@ -89,6 +89,13 @@ pub enum ExecutorRequest<'a> {
     Echo(u64),
     /// Replaces the channel's token. Answered with `TokenRenewed`.
     RenewToken { channel: ChannelId, token: Bytes },
+    /// Answered with `MessageAnswered`. A client never repeats it.
+    SendMessage {
+        channel: ChannelId,
+        recipients: Recipients,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// Limits whom a new holder's open may fence.
@@ -258,6 +265,43 @@ pub enum ExecutorResponse<'a> {
         channel: ChannelId,
         generations: crate::SlotGenerations,
     },
+    /// Replaces the channel's previous one. An observer's token gets none.
+    Presence {
+        channel: ChannelId,
+        presence: Presence,
+    },
+    /// It counts toward the channel's window as an update with the same bytes does.
+    Message {
+        channel: ChannelId,
+        /// `None` for a program, and for an owner without a slot.
+        writer: Option<SlotIndex>,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Without an error, the executor has passed the channel's oldest unanswered message on.
+    MessageAnswered {
+        channel: ChannelId,
+        error: Option<Box<Error>>,
+    },
+}
+
+/// The encoding of an [`ExecutorResponse::Message`], for any number of channels.
+#[derive(Default)]
+pub struct MessageEncoding(Vec<u8>);
+
+impl MessageEncoding {
+    pub fn set_message(&mut self, writer: Option<SlotIndex>, payload: &[u8]) {
+        self.0.clear();
+        append_value(&mut self.0, &ExecutorResponse::Message { channel: 0, writer, payload });
+    }
+
+    #[inline]
+    pub fn append_for_channel(&self, channel: ChannelId, output: &mut Vec<u8>) {
+        // The variant and channel 0 take one byte each.
+        output.push(self.0[0]);
+        write_varint(output, channel.into());
+        output.extend_from_slice(&self.0[2..]);
+    }
 }
 
 /// The delegation's last committed checkpoint.
@@ -276,6 +320,8 @@ pub struct Opened {
     pub writer: Option<SlotGrant>,
     pub standby: Option<StandbyAddress>,
     pub slot_generations: crate::SlotGenerations,
+    /// Empty for an observer's token.
+    pub presence: Presence,
 }
 
 /// An attached standby, which continues the delegation if its executor fails.

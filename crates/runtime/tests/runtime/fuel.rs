@@ -96,6 +96,7 @@ fn traps_a_call_that_exceeds_the_time_limit() {
         sequence: Sequence(1),
         random_seed: 0,
         fuel_limit: 1 << 50,
+        connected_slots: 0,
         keys: &game.keys,
         records: &game.records,
     };

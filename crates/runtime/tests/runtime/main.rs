@@ -56,6 +56,7 @@ impl Match {
             sequence: *sequence + 1,
             random_seed: derive_call_seed(7, *sequence),
             fuel_limit: DEFAULT_FUEL.into(),
+            connected_slots: 0,
             keys,
             records,
         };

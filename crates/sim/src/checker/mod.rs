@@ -9,8 +9,10 @@ mod fees;
 mod keys;
 mod leases;
 mod log;
+mod messages;
 mod model;
 mod placement;
+mod presence;
 mod recoveries;
 mod refusals;
 mod reservations;
@@ -35,7 +37,9 @@ use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{
     Answer, DelegationInfo, DelegationNumber, Footprint, Height, Query, Time, WatchFilter,
 };
+pub use messages::{Receiver, SentMessage};
 pub use model::{MARKS_BYTES, Mark, Model, Transfer, TransferId};
+pub use presence::PresenceSample;
 pub use rollbacks::has_snapshot;
 pub use scratch::{Scratch, get_scratch_prefix};
 pub use unreachable::WriterState;
@@ -58,6 +62,8 @@ pub struct Checker {
     outputs: standbys::OutputHistory,
     pub failovers: failovers::FailoverHistory,
     pub timers: timers::TimerHistory,
+    pub presence: presence::PresenceHistory,
+    pub messages: messages::MessageHistory,
     pub submissions: snapshots::SubmissionHistory,
     pub model: Model,
 }
@@ -86,6 +92,8 @@ impl Checker {
             outputs: Default::default(),
             failovers: Default::default(),
             timers: Default::default(),
+            presence: Default::default(),
+            messages: Default::default(),
             submissions: Default::default(),
             model: Model::new(),
         }
@@ -134,6 +142,7 @@ impl Checker {
             self.check_delegations(now, counters);
             self.check_placement(counters);
             self.check_programs(counters);
+            self.check_program_views(counters);
             let previous_state = self.get_state_at(block.height - 1).clone();
             leases::count_timed_expiries(&previous_state, &transactions, counters);
             self.model.check_block(&previous_state, (&block, &transactions), counters);

@@ -97,6 +97,7 @@ impl Checker {
     pub fn forget_handles(&mut self, client: ProcessIndex) {
         self.outputs.handles.retain(|handle, _| handle.0 != client);
         self.revokes.remove_client(client);
+        self.messages.remove_client(client);
     }
 
     /// The standby of a deposed primary has stopped acknowledging, so that primary can answer no
@@ -188,7 +189,11 @@ impl Checker {
     }
 
     /// A resume's result is checked after the later events of its frame, so it lowers no position.
-    fn raise_position(&mut self, handle: Handle, (number, sequence): (DelegationNumber, Sequence)) {
+    pub(super) fn raise_position(
+        &mut self,
+        handle: Handle,
+        (number, sequence): (DelegationNumber, Sequence),
+    ) {
         let history = self.outputs.handles.entry(handle).or_default();
         history.position = history.position.max(Some((number, sequence)));
         let revealed = self.outputs.delegations.entry(number).or_default();

@@ -28,7 +28,7 @@ impl TimerHistory {
             );
             assert!(
                 record.misfit_count == 0,
-                "upgrades: {key} has had a migration twice, or a call without one: {record:?}"
+                "programs: {key} has had a migration or a change of presence twice, or a call without one: {record:?}"
             );
             let old = self.0.get(&key).filter(|(old, _)| old.last_tick == record.last_tick);
             self.0.insert(key, (record, old.map_or(block.height, |&(_, height)| height)));

@@ -26,6 +26,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::handles::Handle;
+pub use self::handles::PathState;
 use crate::checker::{Mark, Transfer, TransferId};
 use crate::cluster::ProcessIndex;
 use crate::context::{Context, Phase};
@@ -292,6 +293,7 @@ impl Workload {
                     Ok(()) => "client.token_renewed",
                     Err(_) => "client.renewal_refused",
                 }),
+                CallResult::MessageSent(result) => self.complete_message(context, id, result),
                 CallResult::Revoked(_) => {
                     context.increment_counter("client.revoke_completed");
                 }

@@ -5,11 +5,13 @@ mod battle;
 mod records;
 
 use battle::{FIELD_SIZE, UNIT_KINDS};
-use leasehold_program::{Context, Program, Result, Tick, export_program};
+use leasehold_program::{Context, Program, Recipients, Result, Tick, export_program};
 use records::{Point, SWORD_KEY, World};
 
 /// Three minutes.
 const MAX_TICKS: u16 = 1800;
+/// A player who is disconnected for 30 s forfeits.
+const MAX_ABSENT_TICKS: u16 = 300;
 /// What the house keeps of each stake.
 const RAKE: u64 = 1;
 const HOUSE_WALLET: &str = "arena/wallet/house";
@@ -36,6 +38,7 @@ impl Program for Arena {
         let mut world = World::load(context)?;
         // The game counts its own ticks, so it pauses during a failover instead of skipping ahead.
         world.tick += 1;
+        forfeit_absent_players(context, &mut world);
         battle::advance_battle(&mut world);
         let survivor_count = world.seats.iter().filter(|seat| seat.health > 0).count();
         world.is_finished = survivor_count <= 1 || world.tick >= MAX_TICKS;
@@ -46,6 +49,36 @@ impl Program for Arena {
             release_unused_sword(context, &world);
         }
         Ok(())
+    }
+
+    fn handle_connect(context: &mut Context, slot: u8) -> Result {
+        set_absent_ticks(context, slot, 0)
+    }
+
+    /// Neither a failover nor the executor's own partition causes this, so it may start a forfeit.
+    fn handle_disconnect(context: &mut Context, slot: u8) -> Result {
+        set_absent_ticks(context, slot, 1)
+    }
+}
+
+/// The game server's slot has no seat.
+fn set_absent_ticks(context: &mut Context, slot: u8, tick_count: u16) -> Result {
+    let mut world = World::load(context)?;
+    if let Some(seat) = world.seats.iter_mut().find(|seat| seat.slot == slot) {
+        seat.absent_ticks = tick_count;
+        world.store(context);
+    }
+    Ok(())
+}
+
+fn forfeit_absent_players(context: &mut Context, world: &mut World) {
+    for seat in world.seats.iter_mut().filter(|seat| seat.health > 0 && seat.absent_ticks > 0) {
+        seat.absent_ticks += 1;
+        if seat.absent_ticks > MAX_ABSENT_TICKS {
+            seat.health = 0;
+            let text = format!("{} stayed away, and forfeits.", seat.name);
+            context.send_message(Recipients::EVERYONE, text.as_bytes());
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `PREFIX/game` | Whether it has finished, the tick (u16), and each mine's slot or 0 |
 //! | `PREFIX/seat/SLOT` | The stake (u64), the base's health (u16), and the name |
-//! | `PREFIX/army/SLOT/orders` | The gold, target and last unit ID (u16 each), and the unit kind |
+//! | `PREFIX/army/SLOT/orders` | The gold, target and last unit ID (u16 each), the unit kind, and the ticks of absence (u16) |
 //! | `PREFIX/army/SLOT/unit/ID` | The slot, the kind, and the ID, position and health (u16 each) |
 //! | `PREFIX/army/SLOT/enemies` | A copy of each enemy unit that is visible to this slot |
 //! | `arena/sword` | Its owner's name. It is in the match only while that player has a base. |
@@ -42,6 +42,8 @@ pub struct Seat {
     pub last_unit_id: u16,
     /// What the base trains.
     pub unit_kind: u8,
+    /// Counts from 1 after a disconnect. It is 0 while the player is connected.
+    pub absent_ticks: u16,
     pub name: String,
 }
 
@@ -140,6 +142,7 @@ impl World {
                     target: orders.read_point(),
                     last_unit_id: orders.read_u16(),
                     unit_kind: orders.read_u8(),
+                    absent_ticks: orders.read_u16(),
                 });
             } else if key.contains("/unit/") {
                 world.units.push(Unit {
@@ -170,6 +173,7 @@ impl World {
             let mut orders =
                 encode_words(&[seat.gold, seat.target.x, seat.target.y, seat.last_unit_id]);
             orders.push(seat.unit_kind);
+            orders.extend(seat.absent_ticks.to_le_bytes());
             put_record(context, &format!("{prefix}orders"), orders);
             let enemies = list_visible_enemies(self, seat).flat_map(Unit::encode).collect();
             put_record(context, &format!("{prefix}enemies"), enemies);

@@ -1,8 +1,8 @@
-use leasehold_program::TestMatch;
+use leasehold_program::{Recipients, TestMatch};
 
 use crate::battle::{MINES, get_base};
 use crate::records::Point;
-use crate::{Arena, MAX_TICKS, MOVE, SHIFT, SURRENDER, TRAIN};
+use crate::{Arena, MAX_ABSENT_TICKS, MAX_TICKS, MOVE, SHIFT, SURRENDER, TRAIN};
 
 /// Returns a match before its first tick, with a stake of 10 in each seat.
 fn create_match(names: [&str; 2], sword_owner: &str) -> TestMatch<Arena> {
@@ -102,4 +102,18 @@ fn refuses_the_commands_that_a_slot_may_not_send() {
     for (slot, input) in [(0, &[SURRENDER][..]), (3, &[SURRENDER]), (1, &[TRAIN, 2]), (1, &[])] {
         assert!(game.send_input(slot, input).is_err(), "slot {slot}: {input:?}");
     }
+}
+
+#[test]
+fn a_player_forfeits_only_after_one_long_absence() {
+    let mut game = start_match(["ann", "bob"], "shop");
+    game.connect_slot(1).unwrap();
+    game.disconnect_slot(1).unwrap();
+    (1..MAX_ABSENT_TICKS).for_each(|_| game.run_tick().unwrap());
+    game.connect_slot(1).unwrap();
+    game.disconnect_slot(1).unwrap();
+    assert_eq!(play_to_end(&mut game), MAX_ABSENT_TICKS);
+    assert_eq!(game.get_result(), Some(&b"bob"[..]));
+    let expected = (Recipients::EVERYONE, b"ann stayed away, and forfeits.".to_vec());
+    assert_eq!(game.take_messages(), [expected]);
 }

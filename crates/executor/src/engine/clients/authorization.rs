@@ -129,6 +129,14 @@ impl Authorization {
         &self.verified.token.access
     }
 
+    pub fn is_player(&self) -> bool {
+        matches!(self.get_holder(), Some(Holder::Writer { .. }))
+    }
+
+    pub fn may_see_presence(&self) -> bool {
+        self.is_owner() || self.is_player()
+    }
+
     pub fn get_signer(&self) -> &PublicKey {
         &self.verified.token.signer
     }
@@ -229,6 +237,27 @@ impl Authorization {
             return scope.may_call.then_some(()).ok_or_else(error);
         }
         resolved.check_transaction(operations, records, keys, max_value_bytes, work_bytes)
+    }
+
+    /// Charges a message of `byte_count` bytes to the token's rates, as a transaction.
+    pub fn admit_message(
+        &self,
+        limiter: &mut RateLimiter,
+        (byte_count, has_slot): (usize, bool),
+        now: Time,
+    ) -> Result<(), Error> {
+        let Some(holder) = self.get_holder() else { return Ok(()) };
+        match self.verified.token.access.get_scope() {
+            Some(scope) if scope.may_send && has_slot => {
+                limiter.admit_transaction(holder, scope, byte_count, now)
+            }
+            _ => Err(Error::Unauthorized("the token does not allow messages".to_owned())),
+        }
+    }
+
+    /// Charges an open that connects a slot to the token's rate limit.
+    pub fn admit_connect(&self, limiter: &mut RateLimiter, now: Time) -> Result<(), Error> {
+        self.get_holder().map_or(Ok(()), |holder| limiter.admit_connect(holder, now))
     }
 
     /// Charges a snapshot of `byte_count` bytes to the token's rate limit.

@@ -6,8 +6,8 @@
 use std::borrow::Cow;
 
 use leasehold_protocol::wire::{
-    CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, OpenStream, StreamRecord, append_value,
-    get_update_cost,
+    CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, MessageEncoding, OpenStream, StreamRecord,
+    append_value, get_update_cost,
 };
 use leasehold_protocol::{
     AdditionEntry, ChainId, Error, GroupId, GroupInfo, Height, LogEntry, Origin, PrincipalId,
@@ -19,6 +19,7 @@ use super::connection::{
 };
 use super::connections::{Connections, Priority};
 use super::gate::{Gate, GateIndex, GateMember, Gates};
+use super::presence::PresenceMonitor;
 use super::tokens::Tokens;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
@@ -33,6 +34,9 @@ const MAX_FAN_OUT_BYTES: usize = 96 * 1024 * 1024;
 pub(in crate::engine) struct Channels {
     pub connections: Connections,
     pub tokens: Tokens,
+    pub presence: PresenceMonitor,
+    /// A reused buffer.
+    pub(super) message_encoding: MessageEncoding,
     /// One per group whose primary this executor is.
     pub gates: Gates,
     /// The `OpenStream` requests of the last turn.
@@ -49,6 +53,8 @@ impl Channels {
         Self {
             connections: Connections::default(),
             tokens: Tokens::new(chain_id),
+            presence: PresenceMonitor::default(),
+            message_encoding: MessageEncoding::default(),
             gates: Gates::new(),
             stream_requests: Vec::new(),
             silence_reports: Vec::new(),
@@ -133,8 +139,18 @@ impl Channels {
         message: &ExecutorResponse<'_>,
         kind: MessageKind,
     ) {
+        self.send_encoding(gate, address, kind, |output| append_value(output, message));
+    }
+
+    #[inline(always)]
+    pub(super) fn send_encoding(
+        &mut self,
+        gate: Option<GateIndex>,
+        address: ChannelAddress,
+        kind: MessageKind,
+        append_encoding: impl FnOnce(&mut Vec<u8>),
+    ) {
         let connection = &mut self.connections[address.connection];
-        let append_encoding = |output: &mut _| append_value(output, message);
         let gate = gate.map(|gate| &mut self.gates[gate.into()]).filter(|gate| gate.is_holding());
         let is_held = gate.is_some();
         match gate {
@@ -267,18 +283,8 @@ impl Channels {
         entry: &TransactionEntry<'_>,
     ) -> usize {
         let &TransactionEntry { sequence, origin, writes, .. } = entry;
-        let get_period_ns = || delegation.terms.program?.tick_period_ns;
-        let priority = match origin {
-            Origin::Timer { .. } => Priority::Tick,
-            // Otherwise each input would cost a write per player, as many as the ticks cost.
-            _ if get_period_ns().is_some_and(|it| it <= MAX_AWAITED_TICK_NS) => {
-                Priority::BeforeTick
-            }
-            _ => Priority::Response,
-        };
-        let subscribers = delegation.subscribers.iter().take(MAX_PREFETCHED_SUBSCRIBERS);
-        let connections = subscribers.map(|address| &self.connections[address.connection]);
-        prefetch_subscribers(connections, writes.len());
+        let priority = select_priority(delegation, matches!(origin, Origin::Timer { .. }));
+        self.prefetch_receivers(&delegation.subscribers, writes.len());
         let mut work_bytes = 0;
         for &address in &delegation.subscribers {
             if !self.admit_update(address, writes, &mut work_bytes) {
@@ -296,10 +302,19 @@ impl Channels {
         work_bytes
     }
 
+    #[inline(always)]
+    pub(super) fn prefetch_receivers(&self, addresses: &[ChannelAddress], byte_count: usize) {
+        let addresses = addresses.iter().take(MAX_PREFETCHED_SUBSCRIBERS);
+        prefetch_subscribers(
+            addresses.map(|address| &self.connections[address.connection]),
+            byte_count,
+        );
+    }
+
     /// Adds one copy of `writes` to `work_bytes`. If it returns false, the subscriber must not get
     /// the copy, and `close_slow_consumers` closes its channel.
     #[inline(always)]
-    fn admit_update(
+    pub(super) fn admit_update(
         &mut self,
         address: ChannelAddress,
         writes: &[u8],
@@ -395,7 +410,16 @@ impl Channels {
     ) {
         let connection = &mut self.connections[address.connection];
         if let Some(channel) = connection.remove_channel(address.channel, &reason) {
-            unlist_channel(delegations, &channel, address, connection.contact_time);
+            let times = (connection.contact_time, self.presence.get_loss_time(connection));
+            self.unlist_channel(delegations, &channel, address, times);
+            // Its token has ended, so the holder cannot return.
+            if let (Some(position), CloseReason::Error(Error::Unauthorized(_))) =
+                (channel.slot, &reason)
+            {
+                let delegation = &mut delegations[channel.delegation];
+                let slot = delegation.get_slot_index(position);
+                self.disconnect_slots((channel.delegation, delegation), 1 << slot);
+            }
             let closed =
                 ExecutorResponse::Closed { channel: address.channel, reason: Box::new(reason) };
             self.send_through_gate(channel.gate, address, &closed);
@@ -434,11 +458,28 @@ impl Channels {
     }
 
     fn unbind_connection(&mut self, delegations: &mut Delegations, connection: ConnectionId) {
-        let contact_time = self.connections[connection].contact_time;
+        let closing = &self.connections[connection];
+        let times = (closing.contact_time, self.presence.get_loss_time(closing));
+        self.presence.record_connection_loss(closing);
         for (id, channel) in self.connections[connection].take_channels() {
             let address = ChannelAddress { connection, channel: id };
-            unlist_channel(delegations, &channel, address, contact_time);
+            self.unlist_channel(delegations, &channel, address, times);
         }
+    }
+
+    fn unlist_channel(
+        &mut self,
+        delegations: &mut Delegations,
+        channel: &Channel,
+        address: ChannelAddress,
+        (contact_time, loss_time): (Option<Time>, Time),
+    ) {
+        let delegation = &mut delegations[channel.delegation];
+        let writer_contact = channel.slot.and(contact_time).unwrap_or_default();
+        delegation.former_writer_contact = delegation.former_writer_contact.max(writer_contact);
+        delegation.channels.retain(|other| *other != address);
+        delegation.subscribers.retain(|other| *other != address);
+        self.presence.record_channel_loss(delegation, channel, loss_time);
     }
 
     /// Closes the delegation's channels whose tokens are not valid at `height`.
@@ -498,15 +539,16 @@ impl Channels {
     }
 }
 
-fn unlist_channel(
-    delegations: &mut Delegations,
-    channel: &Channel,
-    address: ChannelAddress,
-    contact_time: Option<Time>,
-) {
-    let delegation = &mut delegations[channel.delegation];
-    let writer_contact = channel.slot.and(contact_time).unwrap_or_default();
-    delegation.former_writer_contact = delegation.former_writer_contact.max(writer_contact);
-    delegation.channels.retain(|other| *other != address);
-    delegation.subscribers.retain(|other| *other != address);
+/// Returns the priority of an update or a message.
+#[inline(always)]
+pub(super) fn select_priority(delegation: &Delegation, is_from_tick: bool) -> Priority {
+    let get_period_ns = || delegation.terms.program?.tick_period_ns;
+    if is_from_tick {
+        Priority::Tick
+    } else if get_period_ns().is_some_and(|period_ns| period_ns <= MAX_AWAITED_TICK_NS) {
+        // Otherwise each input would cost a write per player, as many as the ticks cost.
+        Priority::BeforeTick
+    } else {
+        Priority::Response
+    }
 }

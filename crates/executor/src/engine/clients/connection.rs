@@ -83,9 +83,9 @@ impl MessageKind {
             }
             ExecutorResponse::Snapshot { .. } => Self::Snapshot,
             ExecutorResponse::Committed { .. } => Self::Watermark,
-            ExecutorResponse::Standby { .. } | ExecutorResponse::SwitchPlanned { .. } => {
-                Self::Notice
-            }
+            ExecutorResponse::Standby { .. }
+            | ExecutorResponse::SwitchPlanned { .. }
+            | ExecutorResponse::Presence { .. } => Self::Notice,
             ExecutorResponse::Closed { reason, .. } => Self::Closed {
                 is_departure: matches!(
                     **reason,
@@ -138,6 +138,8 @@ pub(in crate::engine) struct Connection {
     /// It has sent `OpenStream`.
     pub is_stream: bool,
     pub is_disconnecting: bool,
+    /// As of the last scan for presence.
+    pub is_silent: bool,
     pub received_bytes: u64,
     /// The last input. `None` before the first `Ping`, which shows that the client hears us.
     pub contact_time: Option<Time>,
@@ -167,6 +169,10 @@ impl Connection {
 
     pub fn has_had_channels(&self) -> bool {
         !self.channels.is_empty() || !self.deferred_opens.is_empty()
+    }
+
+    pub fn has_channels(&self) -> bool {
+        self.channels.iter().any(Option::is_some)
     }
 
     /// Returns the time since the last input, if that is long and no request waits.

@@ -114,6 +114,10 @@ impl Connections {
         self.table.iter().map(|(_, connection)| connection)
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Connection> {
+        self.table.iter_mut().map(|(_, connection)| connection)
+    }
+
     /// Panics unless `address` is in a delegation's `channels`.
     pub fn get_channel(&self, address: ChannelAddress) -> &Channel {
         self.table[address.connection]

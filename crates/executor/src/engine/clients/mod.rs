@@ -7,6 +7,8 @@ pub(super) mod connection;
 pub(super) mod connections;
 pub(super) mod gate;
 pub(super) mod message_queue;
+pub(super) mod messages;
+pub(super) mod presence;
 pub(super) mod rate_limit;
 mod replays;
 pub(super) mod stream_buffer;

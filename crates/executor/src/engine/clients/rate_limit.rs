@@ -11,6 +11,8 @@ const BURST: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The snapshots of opens and reads: 16 per second of the largest delegation.
 const READ_BYTES_PER_S: u32 = 8 * 1024 * 1024;
+/// Each connect and disconnect costs a call of the program, and an event for every player.
+const CONNECTS_PER_S: u32 = 5;
 const MIN_PRUNE_LENGTH: usize = 1024;
 
 /// Whose limits a channel uses.
@@ -45,6 +47,7 @@ struct Usage {
     transactions: Bucket,
     written_bytes: Bucket,
     read_bytes: Bucket,
+    connects: Bucket,
 }
 
 #[derive(Default)]
@@ -85,11 +88,20 @@ impl RateLimiter {
         Ok(())
     }
 
+    pub fn admit_connect(&mut self, holder: Holder, now: Time) -> Result<(), Error> {
+        let bucket = &mut self.get_usage(holder, now).connects;
+        check_delay(bucket.get_delay(now), CONNECTS_PER_S, "reconnects")?;
+        bucket.charge_amount(1, CONNECTS_PER_S, now);
+        Ok(())
+    }
+
     #[inline]
     fn get_usage(&mut self, holder: Holder, now: Time) -> &mut Usage {
         if self.usages.len() >= self.prune_length {
-            self.usages.retain(|_, Usage { transactions, written_bytes, read_bytes }| {
-                [transactions, written_bytes, read_bytes].iter().any(|bucket| bucket.full_at > now)
+            self.usages.retain(|_, Usage { transactions, written_bytes, read_bytes, connects }| {
+                [transactions, written_bytes, read_bytes, connects]
+                    .iter()
+                    .any(|bucket| bucket.full_at > now)
             });
             // Pruning scans the capacity, so it must not repeat before as many insertions.
             self.prune_length = MIN_PRUNE_LENGTH.max(self.prune_length).max(2 * self.usages.len());

@@ -1,14 +1,15 @@
 //! Runs the programs of delegations, which are called *matches* here.
 //!
 //! A call or a tick only produces a transaction, which then takes the path of any other. So the
-//! log, checkpoints and standbys know nothing of programs but their timers, their upgrades and
-//! their last error.
+//! log, checkpoints and standbys know nothing of programs but their timers, their upgrades,
+//! their view of presence and their last error.
 
 mod calls;
 mod compilation;
 mod faults;
 mod host;
 mod modules;
+mod presence;
 mod shares;
 mod timer_queue;
 mod timers;
@@ -33,6 +34,8 @@ use self::shares::{Bucket, Shares};
 pub(super) use self::timers::TickContext;
 use self::upgrades::PendingUpgrade;
 use super::Counters;
+use super::clients::channels::Channels;
+use super::clients::messages::Message;
 use super::state::delegation::Delegation;
 use super::state::delegations::{DelegationIndex, Incarnation};
 
@@ -48,6 +51,8 @@ struct Match {
     /// The program that wrote the applied state.
     module: Rc<Module>,
     upgrade: Option<Box<PendingUpgrade>>,
+    /// The program's view of presence may differ from the executor's.
+    has_pending_presence: bool,
     share: usize,
     public_seed: Option<u64>,
     fuel_limit: u32,
@@ -107,6 +112,7 @@ impl Programs {
             number: assignment.number,
             module,
             upgrade,
+            has_pending_presence: false,
             share,
             public_seed: program.random_seed,
             fuel_limit: program.fuel_limit,
@@ -183,7 +189,7 @@ impl Programs {
         let state = self.matches[index].as_ref().expect("the caller found the match");
         let mut module_state = state.select_module(cause).map(|module| module.borrow_state());
         let Some(ModuleState::Ready(program)) = module_state.as_deref_mut() else {
-            return Err(Error::Unavailable("the executor is compiling the program".to_owned()));
+            return Err(create_compiling_error());
         };
         let (machine, output) = (&delegation.machine, &mut self.output);
         let (sequence, keys, records) =
@@ -197,6 +203,10 @@ impl Programs {
             sequence,
             random_seed,
             fuel_limit: state.fuel_limit.into(),
+            connected_slots: match cause {
+                Cause::Presence { slot, .. } => machine.get_connected_slots() ^ 1 << slot,
+                _ => machine.get_connected_slots(),
+            },
             keys,
             records,
         };
@@ -226,6 +236,21 @@ impl Programs {
         cost
     }
 
+    /// Sends the messages of the last call, which has succeeded. Returns the work in bytes.
+    #[inline]
+    pub fn publish_messages(
+        &self,
+        channels: &mut Channels,
+        delegation: &Delegation,
+        is_from_tick: bool,
+    ) -> usize {
+        let publish = |(recipients, payload): &(_, Vec<u8>)| {
+            let message = Message { writer: None, recipients: *recipients, payload };
+            channels.publish_message(delegation, message, is_from_tick)
+        };
+        self.output.messages.iter().map(publish).sum()
+    }
+
     /// Returns the transaction of the last call.
     pub fn get_submission(&self, number: u64) -> Submission<'_> {
         Submission {
@@ -234,4 +259,8 @@ impl Programs {
             result: self.output.result.as_deref(),
         }
     }
+}
+
+fn create_compiling_error() -> Error {
+    Error::Unavailable("the executor is compiling the program".to_owned())
 }

@@ -56,6 +56,8 @@ pub(super) struct Share {
     pub timers: TimerQueue<Incarnation>,
     /// The matches with a `PendingUpgrade`.
     pub upgrades: TimerQueue<Incarnation>,
+    /// The matches whose program may need a presence handler.
+    pub presence_changes: TimerQueue<Incarnation>,
     /// From then on, an upgrade runs although ticks are due.
     pub forced_upgrade_at: Time,
     pub bucket: Bucket,
@@ -80,13 +82,15 @@ impl Share {
         }
     }
 
-    /// Returns when the owner's next tick or upgrade may run.
+    /// Returns when the owner's next tick, upgrade or presence handler may run.
     #[inline]
     pub fn get_deadline(&self) -> Time {
-        self.get_queue_deadline(&self.timers).min(self.get_queue_deadline(&self.upgrades))
+        self.get_queue_deadline(&self.timers)
+            .min(self.get_queue_deadline(&self.upgrades))
+            .min(self.get_queue_deadline(&self.presence_changes))
     }
 
-    /// `queue` is `timers` or `upgrades`.
+    /// `queue` is one of its own.
     #[inline]
     pub fn get_queue_deadline(&self, queue: &TimerQueue<Incarnation>) -> Time {
         let start = self.resume_at.max(self.bucket.0 - TICK_BURST);
@@ -146,6 +150,7 @@ impl Shares {
                 match_count: 0,
                 timers: TimerQueue::default(),
                 upgrades: TimerQueue::default(),
+                presence_changes: TimerQueue::default(),
                 forced_upgrade_at: Time::ZERO,
                 bucket: Bucket::default(),
                 slow_until: Time::ZERO,

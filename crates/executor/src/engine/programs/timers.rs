@@ -32,7 +32,7 @@ const PREFETCHED_TIMERS: usize = TimerQueue::<Incarnation>::LOOKAHEAD;
 /// For a match whose program is being compiled, or whose standby is behind.
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// All matches of an executor can be suspended at once, for seconds.
-const SUSPENDED_POLL_PERIOD: Duration = Duration::from_millis(100);
+pub(super) const SUSPENDED_POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The failed ticks in a row that end a match. Failed calls never do, since players cause those.
 const MAX_FAILED_TICKS: u8 = 10;
 /// Separates a match's reports of failed ticks, each of which costs a log line and a checkpoint.
@@ -70,6 +70,7 @@ impl Programs {
                 self.shares.table[share].timers.push(due, incarnation);
             }
         }
+        self.run_presence_handlers(context, share, slice.saturating_sub(work));
         self.run_upgrades(context, share, slice.saturating_sub(work));
         context.channels.close_slow_consumers(context.delegations);
     }
@@ -131,6 +132,13 @@ impl Programs {
         // The ticks that pass meanwhile are missed, as on a busy executor.
         if context.channels.is_congested(&context.delegations[index]) {
             return Some(now + POLL_PERIOD);
+        }
+        if state.has_pending_presence {
+            let due = context.delegations[index].timer?.get_deadline();
+            let (share, start) = (state.share, self.host.start_call());
+            let result = self.run_presence_handler(context, index);
+            *work += self.charge_call(share, start, now);
+            return Some(if result.is_ok() { due } else { now + POLL_PERIOD });
         }
         let Delegation { machine, timer, .. } = &mut context.delegations[index];
         let (timer, last_tick) = (timer.as_mut()?, machine.get_last_tick());
@@ -203,6 +211,7 @@ impl Programs {
             writer.apply_transaction(transition, source, &self.get_submission(number), *now)?;
         channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
         channels.publish_update(writer.delegation, &entry);
+        self.publish_messages(channels, writer.delegation, matches!(source, Writer::Timer));
         counters.applied_transactions += 1;
         counters.applied_updates += write_count as u64;
         Ok(())

@@ -176,6 +176,8 @@ impl Programs {
                     Some(Box::new(UpgradeResult { number, error: Some(message) }));
             }
         }
+        // The previous program may have had no view of presence.
+        self.queue_presence(index, now);
         // The owner waits for this checkpoint, and has paid a ledger transaction for it.
         context.delegations.schedule.request_unlock(index, now);
         true

@@ -6,6 +6,7 @@ use leasehold_protocol::{Error, LogEntry};
 use leasehold_runtime::Cause;
 
 use super::turn::{Turn, admit_submission};
+use crate::engine::programs::TickContext;
 
 impl Turn<'_> {
     /// Slow calls run from the backlog, so that other clients wait for one of them, and not for one
@@ -56,9 +57,22 @@ impl Turn<'_> {
             now,
             work_bytes,
         )?;
-        let start = programs.admit_input((index, writer.delegation), now)?;
+        let mut start = programs.admit_input((index, writer.delegation), now)?;
+        let slot = writer.delegation.get_slot_index(position);
+        if !writer.delegation.presence.is_connected(slot) {
+            self.channels.connect_slot((index, writer.delegation), slot);
+        }
+        programs.follow_presence(self.channels, now);
+        while programs.has_pending_presence(index) {
+            let Self { delegations, channels, transition, counters, .. } = self;
+            let context = &mut TickContext { now, delegations, channels, transition, counters };
+            let result = programs.run_presence_handler(context, index);
+            *work_bytes += programs.charge_input(index, start, now).as_nanos() as usize;
+            result?;
+            writer = self.delegations.borrow_for_writing(index);
+            start = programs.admit_input((index, writer.delegation), now)?;
+        }
 
-        let slot = writer.delegation.machine.get_slots()[usize::from(position)].get_index();
         let (cause, number) = (Cause::Input { slot, input }, submission.number);
         let result = programs.run_call((index, writer.delegation), cause, self.counters, now);
         let result = result.and_then(|()| {
@@ -73,6 +87,7 @@ impl Turn<'_> {
             self.counters.applied_updates += write_count as u64;
             self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
             *work_bytes += self.channels.publish_update(writer.delegation, &entry);
+            *work_bytes += programs.publish_messages(self.channels, writer.delegation, false);
             Ok(entry.sequence)
         });
         *work_bytes += programs.charge_input(index, start, now).as_nanos() as usize;

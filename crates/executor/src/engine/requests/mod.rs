@@ -2,6 +2,7 @@
 
 mod calls;
 pub(super) mod lookahead;
+mod messages;
 pub(super) mod opening;
 pub(super) mod reads;
 mod renewal;

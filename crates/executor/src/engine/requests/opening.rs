@@ -84,6 +84,9 @@ impl Opening<'_> {
             claim.rank.is_some() || !delegation.waiting_slots.contains_key(&claim.slot)
         }) {
             authorization.admit_read(limiter, delegation.count_snapshot_bytes(), self.now)?;
+            if self.open.writer.is_some_and(|claim| !delegation.presence.is_connected(claim.slot)) {
+                authorization.admit_connect(limiter, self.now)?;
+            }
         }
         self.bind_channel(index, authorization).map(|()| None)
     }
@@ -236,6 +239,19 @@ impl Opening<'_> {
         self.channels.connections.record_snapshot(snapshot_bytes, self.now);
         let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
         let delegation = &mut self.delegations[index];
+        if let Some(claim) = claim {
+            // The reset that has admitted a new holder may precede this executor's start.
+            if claim.rank.is_none()
+                && delegation.terms.slot_generations.get_generation(claim.slot) > 0
+            {
+                let slots = delegation.presence.state.undecided & 1 << claim.slot;
+                self.channels.disconnect_slots((index, delegation), slots);
+            }
+            self.channels.connect_slot((index, delegation), claim.slot);
+            // The next scan then notices if a deferred open has outlived its client.
+            self.channels.connections[self.connection].is_silent = false;
+        }
+        let may_see_presence = authorization.may_see_presence();
         let address = ChannelAddress { connection: self.connection, channel: id };
         let gate = delegation.get_gate();
         let snapshot = authorization.filter_snapshot(delegation.machine.take_snapshot());
@@ -255,6 +271,7 @@ impl Opening<'_> {
             writer,
             slot_generations: delegation.terms.slot_generations.clone(),
             standby: gate.and_then(|gate| self.channels.gates[gate.into()].standby.clone()),
+            presence: if may_see_presence { delegation.presence.state } else { Default::default() },
         });
         self.channels.send_message(address, &ExecutorResponse::Opened { channel: id, opened });
         Ok(())
@@ -293,10 +310,8 @@ impl Opening<'_> {
         Ok(is_committed)
     }
 
-    /// Every block retries a waiting open, for as long as its connection exists.
     fn has_waiting_open(&self, index: DelegationIndex, slot: SlotIndex) -> bool {
-        let retry_height = self.delegations[index].waiting_slots.get(&slot);
-        retry_height.is_some_and(|&height| self.height <= height + 1)
+        self.delegations[index].has_waiting_open(slot, self.height)
     }
 
     /// Claims the slot, and closes the channel that held it.

@@ -25,7 +25,7 @@ pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The work of one turn, in bytes of requests. The rest waits for the connection's next turn.
 const TURN_BYTES: usize = 128 * 1024;
 /// A transaction whose size times its subscribers reaches this runs from the backlog.
-const LARGE_FAN_OUT_BYTES: usize = 1024 * 1024;
+pub(super) const LARGE_FAN_OUT_BYTES: usize = 1024 * 1024;
 /// A transaction that creates or deletes a key copies all keys of its delegation.
 const COPIED_BYTES_PER_WORK_BYTE: usize = 16;
 
@@ -90,6 +90,11 @@ impl Turn<'_> {
                     | ExecutorRequest::Finish { channel, operations, .. },
                     _,
                 )) if self.must_defer_fan_out(channel, operations) => break,
+                Ok((ExecutorRequest::SendMessage { channel, payload, .. }, _))
+                    if self.must_defer_message(channel, payload) =>
+                {
+                    break;
+                }
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();
                     requests = self.handle_request(request, rest, &mut work_bytes);
@@ -155,6 +160,9 @@ impl Turn<'_> {
             }
             ExecutorRequest::OpenWithFence { open, fence } => {
                 return self.open_channel(open, fence);
+            }
+            ExecutorRequest::SendMessage { channel, recipients, payload } => {
+                return self.handle_message(channel, recipients, payload);
             }
             ExecutorRequest::Read { channel } => return self.send_snapshot(channel),
             ExecutorRequest::RenewToken { channel, token } => {
@@ -325,8 +333,12 @@ impl Turn<'_> {
         if let Some(&Channel { delegation, slot: Some(slot), .. }) = self.get_channel(channel) {
             let entry = self.delegations[delegation].machine.release_slot(slot);
             self.channels.replicate_entry(&self.delegations[delegation], entry);
+            self.close_channel(channel, CloseReason::Requested);
+            let slots = 1 << self.delegations[delegation].get_slot_index(slot);
+            self.channels.disconnect_slots((delegation, &mut self.delegations[delegation]), slots);
+        } else {
+            self.close_channel(channel, CloseReason::Requested);
         }
-        self.close_channel(channel, CloseReason::Requested);
     }
 
     fn request_checkpoint(&mut self, channel: ChannelId) {

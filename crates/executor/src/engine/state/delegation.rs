@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_machine::DelegationMachine;
+use leasehold_machine::{DelegationMachine, SlotPosition};
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
@@ -16,6 +16,7 @@ use super::capacity::{Usage, count_credit_charge};
 use super::committed::CommittedState;
 use super::ids::{ChannelAddress, GateIndex, GateMember};
 use super::prefetch::prefetch_record_pages;
+use super::presence::SlotPresence;
 use super::timer::{LedgerClock, Timer};
 use crate::engine::programs::CodeKey;
 
@@ -80,6 +81,7 @@ pub(in crate::engine) struct Delegation {
     pub waiting_slots: BTreeMap<SlotIndex, Height>,
     /// The epochs that each slot had at its last reset on this executor.
     pub reset_epoch_counts: BTreeMap<SlotIndex, usize>,
+    pub presence: SlotPresence,
 }
 
 impl Delegation {
@@ -116,6 +118,7 @@ impl Delegation {
             former_writer_contact: Time::ZERO,
             waiting_slots: BTreeMap::new(),
             reset_epoch_counts: BTreeMap::new(),
+            presence: SlotPresence::default(),
         }
     }
 
@@ -151,8 +154,19 @@ impl Delegation {
             next_tick_ms: self.timer.and_then(|timer| timer.to_ledger_ms(clock)),
             error: self.program_error.as_deref().map(str::to_owned),
             upgrade: success.or_else(|| self.failed_upgrade.as_deref().cloned()),
+            connected_slots: self.machine.find_uncommitted_presence(self.committed.get_sequence()),
         };
         (status != ProgramStatus::default()).then(|| Box::new(status))
+    }
+
+    /// Every block retries a waiting open, for as long as its connection exists.
+    pub fn has_waiting_open(&self, slot: SlotIndex, height: Height) -> bool {
+        self.waiting_slots.get(&slot).is_some_and(|&retry_height| height <= retry_height + 1)
+    }
+
+    #[inline]
+    pub fn get_slot_index(&self, position: SlotPosition) -> SlotIndex {
+        self.machine.get_slots()[usize::from(position)].get_index()
     }
 
     /// Returns the slots whose holder has fenced another one since the last committed checkpoint.

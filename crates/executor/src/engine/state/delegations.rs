@@ -188,6 +188,9 @@ impl Delegations {
         if grant.slots.iter().any(|slot| is_fenced_alone(slot, grant.assignment.number)) {
             self.schedule.request_explicit(index, now);
         }
+        if grant.connected_slots != delegation.machine.get_connected_slots() {
+            self.schedule.mark_changed(index, 0, now);
+        }
         let usage = delegation.get_usage();
         delegation.committed.install_base(grant, &delegation.machine);
         self.capacity.update_usage(delegation.owner, usage, delegation.get_usage());

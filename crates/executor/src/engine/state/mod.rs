@@ -6,5 +6,6 @@ pub(super) mod delegation;
 pub(super) mod delegations;
 pub(super) mod ids;
 pub(super) mod prefetch;
+pub(super) mod presence;
 pub(super) mod schedule;
 pub(super) mod timer;

@@ -320,6 +320,7 @@ impl Delegation {
             sequence: self.sequence,
             last_tick: self.last_tick,
             program_status: None,
+            connected_slots: 0,
             upgrade_error: None,
             public: Default::default(),
             committed_height: self.committed_height,

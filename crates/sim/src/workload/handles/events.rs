@@ -96,6 +96,9 @@ impl Workload {
             &mut handle.has_announced_gap,
             matches!(event, Event::UpdatesDropped),
         );
+        if let Event::Connection(_) = event {
+            context.checker.presence.interrupt_service((self.process, id));
+        }
         let counter = match event {
             Event::Opened(state) => {
                 assert!(has_snapshot(frame, &state), "snapshots: the SDK alters one on an open");
@@ -158,6 +161,7 @@ impl Workload {
             Event::Closed(reason) => {
                 let numbers: Vec<_> = handle.pending.keys().collect();
                 assert!(numbers.is_empty(), "P1: transactions {numbers:?} never get an outcome");
+                self.record_departure(context, id, self.handles[&id].slot);
                 if self.handles.remove(&id).is_some_and(|handle| !handle.has_opened) {
                     self.core.disown_handle(id);
                 }
@@ -188,6 +192,15 @@ impl Workload {
             }
             Event::Connection(ConnectionState::Recovering) => "client.recovering",
             Event::Connection(_) => "client.connection_state",
+            Event::Presence { slot, is_connected } => {
+                let started = self.core.get_started(id).expect("presence follows `Started`");
+                let subject = ((self.process, id), started.assignment.origin);
+                context.checker.presence.check_event(subject, slot, is_connected);
+                if is_connected { "client.slot_connected" } else { "client.slot_disconnected" }
+            }
+            Event::Message { writer, payload } => {
+                self.check_message(context, id, (writer, &payload))
+            }
             Event::FailedOver { .. } => "client.failed_over",
             Event::Standby(_) => "client.standby_changed",
             Event::UpdatesDropped => "client.updates_dropped",

@@ -1,9 +1,10 @@
 //! The workload's matches, and what their handles submit.
 
 mod events;
+mod messages;
 mod seats;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use leasehold_client_core::{
@@ -18,6 +19,7 @@ use leasehold_protocol::{
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+pub use self::messages::PathState;
 use super::keys::{draw_item_prefixes, draw_release, list_locked_accounts};
 use super::payments::{Admission, draw_admission, draw_credit};
 use super::programs::draw_call;
@@ -44,6 +46,7 @@ pub struct Handle {
     token: Option<Token>,
     is_owner: bool,
     is_writer: bool,
+    slot: Option<u8>,
     resumes_automatically: bool,
     /// The match began after the faults stopped.
     is_last_match: bool,
@@ -58,6 +61,8 @@ pub struct Handle {
     has_announced_gap: bool,
     pending: BTreeMap<TransactionNumber, PendingTransaction>,
     committed: Vec<TransferId>,
+    /// The IDs of its unanswered messages.
+    messages: VecDeque<usize>,
 }
 
 impl Handle {
@@ -118,6 +123,7 @@ impl Workload {
             },
             is_owner,
             is_writer: slot.is_some(),
+            slot,
             resumes_automatically: options.resumes_automatically,
             is_last_match,
             activity: draw_element(&mut context.rng, &[1.0, 1.0, 0.2, 0.02]),
@@ -128,10 +134,12 @@ impl Workload {
             has_announced_gap: false,
             pending: BTreeMap::new(),
             committed: Vec::new(),
+            messages: VecDeque::new(),
         };
         let description = format!("{} {options:?}", handle.get_name());
         let id = self.core.open_handle(now, subject, credential, options);
         context.write_trace(self.process, format_args!("{id:?} opens {description}"));
+        context.checker.presence.add_handle((self.process, id), context.now);
         self.handles.insert(id, handle);
     }
 
@@ -254,7 +262,8 @@ impl Workload {
             let access = match slot {
                 Some(slot) => {
                     let slot_generation = delegation.terms.slot_generations.get_generation(slot);
-                    let scope = Scope { slot_generation, ..create_player_scope() };
+                    let may_send = context.rng.random_ratio(3, 4);
+                    let scope = Scope { slot_generation, may_send, ..create_player_scope() };
                     Access::Writer { origin, slot, scope }
                 }
                 None => Access::Observer { origin },
@@ -298,11 +307,13 @@ impl Workload {
                 250..600 => drop(self.core.acknowledge_rollback(id)),
                 600..603 if is_writer => self.submit_transfer(context, id, true),
                 610..620 => self.core.request_checkpoint(id),
+                1000..1040 => self.send_message(context, id),
                 700..800 if self.core.request_read(id).is_ok() => {
                     context.checker.record_read((self.process, id), number);
                 }
                 603..605 if !self.handles[&id].is_last_match => {
                     self.core.detach_handle(now, id);
+                    self.record_departure(context, id, self.handles[&id].slot);
                     let handle = self.handles.get_mut(&id).expect("the handle is open");
                     (handle.resumes_automatically, handle.is_detached) = (false, true);
                     context.write_trace(self.process, format_args!("{id:?} releases its slot"));
@@ -351,6 +362,7 @@ impl Workload {
                     self.replace_program(context, now, number);
                 }
                 666 if is_owner => {
+                    self.record_departure(context, id, Some(2));
                     let body = Body::CloseSlots { delegation: number, slots: 0b100 };
                     self.submit_body(context, now, body, Request::Control);
                 }

@@ -38,6 +38,7 @@ impl Workload {
                 let offset = context.rng.random_ratio(1, 3).into();
                 let generation = self.core.get_slot_generation(id, slot).saturating_sub(offset);
                 context.checker.seats.record_request((origin, slot), generation);
+                context.checker.presence.record_cause(origin, slot, context.now);
                 let body = Body::ResetSlot { delegation: origin, slot, generation };
                 self.submit_body(
                     context,

@@ -1,0 +1,49 @@
+//! Passes a message to its recipients' channels, on the path of updates: in their order, behind
+//! the group's gate, and within each channel's window.
+
+use leasehold_protocol::wire::get_update_cost;
+use leasehold_protocol::{Recipients, SlotIndex};
+
+use super::channels::{Channels, select_priority};
+use super::connection::MessageKind;
+use crate::engine::state::delegation::Delegation;
+
+/// What examining a channel counts toward a turn.
+const CHANNEL_WORK_BYTES: usize = 16;
+
+pub(in crate::engine) struct Message<'a> {
+    pub writer: Option<SlotIndex>,
+    pub recipients: Recipients,
+    pub payload: &'a [u8],
+}
+
+impl Channels {
+    /// Returns the work in bytes. `close_slow_consumers` must follow.
+    pub fn publish_message(
+        &mut self,
+        delegation: &Delegation,
+        Message { writer, recipients, payload }: Message<'_>,
+        is_from_tick: bool,
+    ) -> usize {
+        let priority = select_priority(delegation, is_from_tick);
+        let kind = MessageKind::Update { cost: get_update_cost(payload), priority };
+        self.prefetch_receivers(&delegation.channels, payload.len());
+        let mut encoding = std::mem::take(&mut self.message_encoding);
+        encoding.set_message(writer, payload);
+        let mut work_bytes = CHANNEL_WORK_BYTES * delegation.channels.len();
+        for &address in &delegation.channels {
+            let channel = self.connections.get_channel(address);
+            let is_recipient = match channel.slot {
+                Some(position) => recipients.slots >> delegation.get_slot_index(position) & 1 == 1,
+                None => recipients.has_observers && !channel.authorization.is_player(),
+            };
+            let gate = channel.gate;
+            if is_recipient && self.admit_update(address, payload, &mut work_bytes) {
+                let append = |output: &mut _| encoding.append_for_channel(address.channel, output);
+                self.send_encoding(gate, address, kind, append);
+            }
+        }
+        self.message_encoding = encoding;
+        work_bytes
+    }
+}
