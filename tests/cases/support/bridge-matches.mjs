@@ -1,6 +1,6 @@
 /** Simple matches that write one record at a fixed rate, for the scripts that show one bug each. */
 import { randomBytes } from "node:crypto";
-import { Transaction, describeResult, getTime, settle, waitUntil } from "./case.mjs";
+import { Transaction, describeResult, getTime, settle, sleep, waitUntil } from "./case.mjs";
 import { fetchJson } from "./http.mjs";
 
 /** Resolves once every match is open, and has its standby if `options.standby` is set. */
@@ -65,8 +65,16 @@ export function summarizeMatches(matches) {
 /** Stops the writes, and passes if a new transaction of each match commits and none was rolled back. */
 export async function checkNoLoss(matches, timeoutMs) {
   for (const match of matches) clearInterval(match.timer);
-  const commitMarker = async ({ handle, key }) =>
-    (await handle.apply(new Transaction().put(key, "end"))).committed;
+  const commitMarker = async (match) => {
+    try {
+      return (await match.handle.apply(new Transaction().put(match.key, "end"))).committed;
+    } catch (error) {
+      // A handle refuses new transactions until it has sent its backlog.
+      if (error.code !== "overloaded") throw error;
+      await sleep(100);
+      return commitMarker(match);
+    }
+  };
   const result = await settle(Promise.all(matches.map(commitMarker)), timeoutMs);
   const { reverts, rolledBackCount, text } = summarizeMatches(matches);
   const isRecovered = ({ continuation }) => continuation.type === "recovered";
