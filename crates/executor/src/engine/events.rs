@@ -223,15 +223,6 @@ impl Engine {
         }
     }
 
-    /// Follows each change of the delegations that are silent or revoked.
-    pub(super) fn prioritize_uploads(&mut self, now: Time) {
-        if self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now) {
-            // A copy to a new standby would take as much of a shared link as the checkpoints.
-            let copy_at = &mut self.standby.groups.copy_at;
-            *copy_at = self.checkpointer.urgent_until.max(*copy_at);
-        }
-    }
-
     pub(super) fn maintain_lease(&mut self, now: Time) {
         self.lease.run_registration(&mut self.voters, now);
         if let Some(is_suspended) = self.lease.poll_suspension_change(now) {
@@ -436,7 +427,7 @@ impl Engine {
             self.schedule_renewal(now);
             self.revoke_lost_members(height, now);
             self.check_writers(now);
-            self.prioritize_uploads(now);
+            self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now);
             self.plan_handovers(height, now);
             self.end_stalled_delegations(now);
             self.end_stalled_loads(height, now);

@@ -190,7 +190,7 @@ impl Engine {
         self.add_loaded_delegations(now);
         if now >= self.unreachable.get_deadline() && !self.feed.has_pending_blocks() {
             self.check_writers(now);
-            self.prioritize_uploads(now);
+            self.checkpointer.update_uploads(&mut self.voters, &mut self.delegations, now);
         }
         if now >= self.channels.presence.get_deadline() && !self.feed.has_pending_blocks() {
             self.check_presence(now);

@@ -165,15 +165,21 @@ fn returns_silent_delegations_although_no_connection_lasts_for_all_their_checkpo
     }
 }
 
-/// The silent matches need 2 s of the link, and all matches 18 s. At this round trip, their commits
-/// stay valid beyond the revoke's deadline.
-#[test]
-fn returns_silent_delegations_whose_checkpoints_are_queued_in_commits_with_others() {
+/// The checkpoints need 18 s of the link. At this round trip, their commits stay valid beyond a
+/// revoke's deadline.
+fn start_backlog() -> (Fixture, Vec<Match>) {
     let mut fixture = Fixture::new();
     let mut games = start_matches(&mut fixture, 120);
     (fixture.link.bytes_per_s, fixture.link.delay) = (Some(20_000.0), Duration::from_millis(1200));
     fixture.run_blocks(10);
     games.iter_mut().for_each(|game| game.write_bytes(&mut fixture, 3000));
+    (fixture, games)
+}
+
+/// The silent matches need 2 s of the link.
+#[test]
+fn returns_silent_delegations_whose_checkpoints_are_queued_in_commits_with_others() {
+    let (mut fixture, games) = start_backlog();
     let silent: Vec<_> = games.iter().step_by(10).collect();
     silent.iter().for_each(|game| game.send_ping(&mut fixture));
     let numbers = silent.iter().map(|game| game.assignment.number).collect();
@@ -245,5 +251,18 @@ fn tells_a_client_for_how_long_its_socket_has_had_nothing_to_read() {
         assert!(
             matches!(messages[..], [Response::Heartbeat { idle_ms, .. }] if idle_ms == expected_ms)
         );
+    }
+}
+
+/// No recovery follows an owner's revoke.
+#[test]
+fn returns_an_owners_revoked_delegations_ahead_of_other_checkpoints() {
+    let (mut fixture, games) = start_backlog();
+    fixture.run_blocks(4);
+    let revoked = Vec::from_iter(games.iter().step_by(10).map(|game| game.assignment));
+    fixture.submit(Body::Revoke(revoked.iter().map(|revoked| revoked.number).collect())).unwrap();
+    fixture.run_blocks(20);
+    for assignment in revoked {
+        assert_eq!(get_end_reason(&fixture, assignment), Some((EndReason::Revoked, false)));
     }
 }

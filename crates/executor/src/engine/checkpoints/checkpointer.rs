@@ -271,14 +271,13 @@ impl Checkpointer {
         self.plan.is_some()
     }
 
-    /// Follows each change of the delegations that are silent or revoked. Returns whether one of
-    /// their checkpoints is competing for the link.
+    /// Follows each change of the delegations that are silent or revoked.
     pub fn update_uploads(
         &mut self,
         voters: &mut Voters,
         delegations: &mut Delegations,
         now: Time,
-    ) -> bool {
+    ) {
         let PerSize { small, large } = self.minimum_credits;
         let has_deadline = self.commits.update_uploads(voters, delegations)
             || small.deadline_writes + large.deadline_writes > 0;
@@ -290,7 +289,6 @@ impl Checkpointer {
         {
             self.urgent_until = now + URGENCY_HOLD_TIME;
         }
-        has_deadline && now < self.urgent_until
     }
 
     pub fn run_due_work(&mut self, context: &mut CommitContext<'_>) {
