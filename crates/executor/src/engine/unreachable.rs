@@ -20,7 +20,8 @@ const CHECK_PERIOD: Duration = Duration::from_millis(200);
 /// A longer time between two checks is a pause of this process, during which clients stop pinging.
 /// They then get as long again.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Just above an idle writer's ping interval.
+/// Just above an idle writer's ping interval. The upload of a delegation that may be revoked starts
+/// this early, because the revoke's deadline is fixed.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1700);
 /// The last pings before one outage are less than this far apart.
 const MAX_MASS_REVOKE_DELAY: Duration = Duration::from_secs(2);
@@ -37,6 +38,8 @@ pub(super) struct UnreachableReports {
     reports: BTreeMap<DelegationNumber, Report>,
     check_time: Time,
     decide_at: Time,
+    /// The connections whose last input precedes this time have been examined.
+    scanned_until: Time,
 }
 
 impl UnreachableReports {
@@ -99,6 +102,7 @@ impl UnreachableReports {
         if now < self.decide_at {
             return Vec::new();
         }
+        self.mark_silent_delegations(delegations, channels, now);
         let mut revoked = Vec::new();
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
@@ -127,10 +131,31 @@ impl UnreachableReports {
                 } else {
                     revoked.push(index);
                 }
+                delegations.schedule.mark_silent(index);
             }
             now < report.expires_at
         });
         revoked
+    }
+
+    /// Gives priority to the checkpoints of the delegations whose last writer has just become silent.
+    fn mark_silent_delegations(
+        &mut self,
+        delegations: &mut Delegations,
+        channels: &Channels,
+        now: Time,
+    ) {
+        let end = now - SUSPICION_TIMEOUT;
+        let period = std::mem::replace(&mut self.scanned_until, end)..end;
+        let silent = (channels.connections.iter())
+            .filter(|connection| connection.contact_time.is_some_and(|it| period.contains(&it)));
+        for (_, channel) in silent.flat_map(|connection| connection.iterate_channels()) {
+            if channel.slot.is_some()
+                && channels.get_writer_contact_time(&delegations[channel.delegation]) < end
+            {
+                delegations.schedule.mark_silent(channel.delegation);
+            }
+        }
     }
 }
 

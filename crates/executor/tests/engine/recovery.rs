@@ -33,7 +33,7 @@ fn get_continuation(fixture: &Fixture, assignment: Assignment) -> Continuation {
 }
 
 #[track_caller]
-pub fn get_recovery(fixture: &Fixture, assignment: Assignment) -> DelegationInfo {
+fn get_recovery(fixture: &Fixture, assignment: Assignment) -> DelegationInfo {
     match get_continuation(fixture, assignment) {
         Continuation::Recovered(successor) => fixture.get_info(successor),
         other => panic!("expected Recovered, not {other:?}"),

@@ -9,7 +9,6 @@ use crate::checkpoints::{create_value, get_end_reason};
 use crate::client::{Response, create_open, encode_put};
 use crate::cluster::Cluster;
 use crate::fixture::*;
-use crate::recovery::get_recovery;
 use crate::standby::PRIMARY;
 use crate::uploads::{Match, start_matches};
 
@@ -74,10 +73,9 @@ fn revokes_the_successor_of_a_move_if_no_writer_reaches_that_either() {
     }
 }
 
-/// The silent match's 160 KiB need 6 s of the link, which the other matches keep full. That
-/// misses the revoke's deadline.
+/// The silent match's 160 KiB need 6 s of the link, which the other matches keep full.
 #[test]
-fn recovers_a_silent_delegation_ahead_of_a_backlog_on_the_link() {
+fn returns_a_silent_delegation_ahead_of_a_backlog_on_the_link() {
     let mut fixture = Fixture::new();
     let mut others: Vec<_> =
         (0..8).map(|it| Match::start(&mut fixture, &format!("o{it}"))).collect();
@@ -97,10 +95,8 @@ fn recovers_a_silent_delegation_ahead_of_a_backlog_on_the_link() {
         }
         fixture.run_blocks(1);
     }
-    fixture.run_blocks(30);
-    let recovery = get_recovery(&fixture, game.assignment);
-    let reason = recovery.end.map(|end| end.reason);
-    assert_eq!((recovery.committed_sequence, reason), (Sequence(1), Some(EndReason::Revoked)));
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+    assert_eq!(game.count_uncommitted(&fixture), 0);
 }
 
 #[test]

@@ -51,7 +51,7 @@ const MIN_CALIBRATION_WRITES: u32 = 16;
 /// Bounds the harm when the estimates of one plan were too high by chance.
 const MAX_OVERESTIMATE_PERCENT: u32 = 25;
 const MAX_PUBLICATION_TIME: Duration = Duration::from_secs(3);
-/// Covers the time between a revoked delegation's last periodic checkpoint and its final one.
+/// Covers the time between a silent delegation's last periodic checkpoint and its final one.
 const URGENCY_HOLD_TIME: Duration = Duration::from_secs(2);
 /// Separates reports of urgent work, each of which scans the schedule.
 const DEMAND_PERIOD: Duration = Duration::from_millis(40);
@@ -132,7 +132,7 @@ impl CommitContext<'_> {
 struct MinimumCredit {
     /// For the first checkpoint in line.
     first_writes: u32,
-    /// For the checkpoints of revoked delegations.
+    /// For the checkpoints of revoked and silent delegations.
     deadline_writes: u32,
 }
 
@@ -271,7 +271,7 @@ impl Checkpointer {
         self.plan.is_some()
     }
 
-    /// Follows each change of the revoked delegations.
+    /// Follows each change of the delegations that are silent or revoked.
     pub fn update_uploads(
         &mut self,
         voters: &mut Voters,

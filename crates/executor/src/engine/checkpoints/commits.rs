@@ -39,7 +39,7 @@ pub(in crate::engine) struct SentCommit {
 impl From<Urgency> for UploadPriority {
     fn from(urgency: Urgency) -> Self {
         match urgency {
-            Urgency::Revoked => Self::Deadline,
+            Urgency::Silent | Urgency::Revoked => Self::Deadline,
             Urgency::Final => Self::Final,
             _ => Self::Normal,
         }

@@ -37,7 +37,7 @@ pub(in crate::engine) enum UploadPriority {
     #[default]
     Normal,
     Final,
-    /// A revoke's deadline reverts one of its delegations.
+    /// A revoke's deadline reverts one of its delegations, or soon may.
     Deadline,
     Renewal,
 }

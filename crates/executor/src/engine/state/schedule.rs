@@ -44,6 +44,8 @@ pub(in crate::engine) enum Urgency {
     Overdue,
     /// An open waits until its holder's rank has committed.
     Fence,
+    /// No writer is heard, so a revoke may follow.
+    Silent,
     Revoked,
 }
 
@@ -78,6 +80,10 @@ struct Entry {
     weight: u8,
     /// `Periodic`, or the reason why the next checkpoint is the last.
     urgency: Urgency,
+    /// Stays until the transactions so far have committed.
+    is_silent: bool,
+    /// The checkpoint in flight was taken after `is_silent` was set, and is not the last.
+    covers_silence: bool,
     is_explicit: bool,
     is_overdue: bool,
     /// A fence waits for the next checkpoint, and one is in the checkpoint in flight.
@@ -103,6 +109,8 @@ impl Entry {
         cost_source: CostSource::OtherDelegations,
         weight: 1,
         urgency: Urgency::Periodic,
+        is_silent: false,
+        covers_silence: false,
         is_explicit: false,
         is_overdue: false,
         has_fence: false,
@@ -117,6 +125,8 @@ impl Entry {
     fn get_due_urgency(&self, time: Time) -> Option<Urgency> {
         if self.is_in_flight || self.is_held {
             None
+        } else if self.is_silent {
+            Some(self.urgency.max(Urgency::Silent))
         } else if self.has_fence && self.urgency == Urgency::Periodic && self.admits_explicit(time)
         {
             // A complete checkpoint carries the fence, with no more priority than a writer can request.
@@ -266,7 +276,7 @@ impl Schedule {
     /// Follows the return of the delegation's writers.
     pub fn lower_urgency(&mut self, index: DelegationIndex, urgency: Urgency) {
         let entry = &mut self.entries[index];
-        (entry.urgency, entry.is_held) = (urgency, false);
+        (entry.urgency, entry.is_silent, entry.is_held) = (urgency, false, false);
         self.is_demand_stale = true;
     }
 
@@ -279,9 +289,21 @@ impl Schedule {
             std::mem::replace(&mut self.entries[index].is_held, is_held) != is_held;
     }
 
+    /// Makes the delegation's uncommitted transactions, or its end, precede all but revoked ones.
+    pub fn mark_silent(&mut self, index: DelegationIndex) {
+        let entry = &mut self.entries[index];
+        entry.is_silent = entry.changed_at.min(entry.sent_changed_at) != Time::MAX
+            || entry.urgency != Urgency::Periodic;
+        entry.covers_silence = false;
+        self.is_demand_stale |= entry.is_silent;
+    }
+
     /// Returns the urgency of the delegation's checkpoint in flight, which can rise meanwhile.
     pub fn get_upload_urgency(&self, index: DelegationIndex) -> Urgency {
-        self.entries[index].urgency
+        match self.entries[index] {
+            Entry { is_silent: true, urgency, .. } => urgency.max(Urgency::Silent),
+            Entry { urgency, .. } => urgency,
+        }
     }
 
     /// Whether the delegation's next checkpoint is its last.
@@ -333,7 +355,8 @@ impl Schedule {
         let entry = &mut self.entries[index];
         entry.is_postponed = entry.is_explicit || entry.is_interval_over(now);
         (entry.is_in_flight, entry.has_fence, entry.has_sent_fence) = (true, false, true);
-        entry.explicit_refill_at += EXPLICIT_PERIOD;
+        (entry.covers_silence, entry.explicit_refill_at) =
+            (false, entry.explicit_refill_at + EXPLICIT_PERIOD);
     }
 
     /// Follows `set_cost` if the checkpoint did not fit a credit for `estimated_milliwrites`. It may
@@ -417,6 +440,7 @@ impl Schedule {
         entry.expected_until = now + EXPECTED_CHANGE_DELAY;
         entry.sent_changed_at = std::mem::replace(&mut entry.changed_at, Time::MAX);
         (entry.is_in_flight, entry.is_explicit) = (true, false);
+        entry.covers_silence = entry.is_silent && entry.urgency == Urgency::Periodic;
         entry.has_sent_fence = std::mem::take(&mut entry.has_fence);
         (entry.is_overdue, entry.is_postponed, entry.missed_milliwrites) = (false, false, 0);
         if matches!(urgency, Urgency::Explicit | Urgency::Fence) {
@@ -424,7 +448,7 @@ impl Schedule {
         }
         let percent = match urgency {
             Urgency::Periodic => PERIODIC_PERCENT - 100,
-            Urgency::Overdue | Urgency::Revoked => 0,
+            Urgency::Overdue | Urgency::Silent | Urgency::Revoked => 0,
             _ => PERIODIC_PERCENT,
         };
         self.periodic_deficit += i64::from(entry.milliwrites) * percent;
@@ -436,6 +460,9 @@ impl Schedule {
         entry.is_in_flight = false;
         entry.has_fence |= std::mem::take(&mut entry.has_sent_fence) && !is_committed;
         if is_committed {
+            // A checkpoint that was in flight when the silence began may lack the last transactions.
+            entry.is_silent &= !entry.covers_silence
+                && (entry.changed_at != Time::MAX || entry.urgency != Urgency::Periodic);
             let oldest = self.oldest_committed_at.unwrap_or(Time::MAX);
             self.oldest_committed_at = Some(oldest.min(sent_changed_at));
         } else {
@@ -529,7 +556,7 @@ impl Schedule {
                 bucket.milliwrites += milliwrites;
             } else {
                 demand.backlogs[class].urgent_milliwrites += milliwrites;
-                if candidate.urgency == Urgency::Revoked {
+                if candidate.urgency >= Urgency::Silent {
                     demand.backlogs[class].revoked_milliwrites += milliwrites;
                 }
             }
