@@ -70,6 +70,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Bounding what one program costs](program-limits.md)
 - [Ticks and acknowledgements on a core whose speed varies](program-speed.md)
 - [Replacing a running match's program](program-replacement.md)
+- [The encoding of updates](update-encoding.md)
 - [Seats, renewed tokens and stale inputs](seats.md)
 
 ## Records, payments and permissions

@@ -1,8 +1,8 @@
-//! Operations apply whole or not at all, within the size limit, and as their write set does.
+//! Operations apply whole or not at all, within the size limit, and as their write set and its delta do.
 #![no_main]
 
 use leasehold_machine::{Constraints, Transition};
-use leasehold_protocol::{KeyList, KeyTable, RecordSet, apply_write_set, check_limit};
+use leasehold_protocol::{KeyList, KeyTable, RecordSet, UpdateWriter, apply_update_delta, apply_write_set, check_limit};
 
 const MAX_VALUE_BYTES: usize = 200;
 
@@ -21,8 +21,15 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
     let mut transition = Transition::default();
     for operations in transactions {
         let mut replica = records.clone();
+        // The same bytes as a delta may fail, but must not panic.
+        let versions = (&mut vec![(); 3], ());
+        let _ = apply_update_delta(&mut keys.clone(), &mut records.clone(), versions, operations);
         if let Ok(changes) = transition.apply_operations(&mut records, operations, &constraints) {
             let (keys, versions) = (&mut keys.clone(), (&mut Vec::new(), ()));
+            let (mut subscriber, mut delta) = (replica.clone(), Vec::new());
+            UpdateWriter::encode_write_set((keys, &replica), changes.write_set, &mut delta).unwrap();
+            apply_update_delta(keys, &mut subscriber, (&mut Vec::new(), ()), &delta).unwrap();
+            assert_eq!(records, subscriber);
             apply_write_set(keys, &mut replica, versions, changes.write_set, |_, _, _| {}).unwrap();
         }
         assert_eq!(records, replica);

@@ -166,7 +166,7 @@ public sealed class Delegation : IDisposable
             "opened" => new OpenedEvent(State),
             "rolled_back" => new RolledBackEvent(State),
             "updates_dropped" or "state_replaced" => new UpdatesDroppedEvent(),
-            "update" => new UpdateEvent(State = new State(State, notice), notice.GetList<string>("changed_keys"), (int?)notice.Get<ulong?>("writer")),
+            "update" => ApplyUpdate(notice),
             "connection" => new ConnectionEvent(ConnectionState = Enum.Parse<ConnectionState>(notice.Get<string>("connection_state"), ignoreCase: true)),
             "presence" => ApplyPresence((int)notice.Get<ulong>("slot"), notice.Get<bool>("is_connected")),
             "message" => new MessageEvent((int?)notice.Get<ulong?>("writer"), notice.Get<byte[]>("payload")),
@@ -182,6 +182,14 @@ public sealed class Delegation : IDisposable
     {
         ConnectedSlots = [.. isConnected ? ConnectedSlots.Append(slot).OrderBy(other => other) : ConnectedSlots.Where(other => other != slot)];
         return new(slot, isConnected);
+    }
+
+    private UpdateEvent ApplyUpdate(Fields notice)
+    {
+        var writtenKeys = new List<string>();
+        State = new State(State, notice, writtenKeys);
+        IReadOnlyList<string> changedKeys = notice.Get<object?>("keys") == null ? writtenKeys : notice.GetList<string>("changed_keys");
+        return new UpdateEvent(State, changedKeys, (int?)notice.Get<ulong?>("writer"));
     }
 
     private async Task<State> CallForStateAsync(string method, CancellationToken cancellation) =>

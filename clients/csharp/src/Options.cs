@@ -73,6 +73,9 @@ public class HandleOptions
     /// <summary>A transaction that the handle could not send within this time is refused with <c>unavailable</c>.</summary>
     public TimeSpan? MaxQueueDelay { get; set; }
 
+    /// <summary>The executor may hold other writers' updates for this long, 0 by default, to save packets.</summary>
+    public TimeSpan? UpdateInterval { get; set; }
+
     internal virtual Fields ToFields() => new()
     {
         ["slot"] = Slot,
@@ -84,6 +87,7 @@ public class HandleOptions
         ["replay_timeout_ms"] = ReplayTimeout,
         ["buffer_bytes"] = BufferBytes,
         ["max_queue_delay_ms"] = MaxQueueDelay,
+        ["update_interval_ms"] = UpdateInterval,
         // What the tasks of an uncommitted transaction cost against BufferBytes.
         ["transaction_overhead_bytes"] = 512,
     };

@@ -25,8 +25,8 @@ public abstract class RecordTable
         prefixes = fields.GetList<string>("prefixes");
     }
 
-    /// <summary>Copies <paramref name="previous"/> with the changes of an update.</summary>
-    private protected RecordTable(RecordTable previous, Fields update)
+    /// <summary>Copies <paramref name="previous"/> with the changes of an update, whose keys it adds to <paramref name="writtenKeys"/>.</summary>
+    private protected RecordTable(RecordTable previous, Fields update, List<string> writtenKeys)
     {
         (Keys, indexes, prefixes, values, versions) = (previous.Keys, previous.indexes, previous.prefixes, [.. previous.values], [.. previous.versions]);
         if (update.Get<object?>("keys") != null)
@@ -37,15 +37,18 @@ public abstract class RecordTable
             values = [.. Keys.Select(key => previous.indexes.TryGetValue(key, out var index) ? previous.values[index] : null)];
             versions = [.. Keys.Select(key => previous.indexes.TryGetValue(key, out var index) ? previous.versions[index] : null)];
         }
-        var (changedKeys, changedValues) = (update.GetList<string>("changed_keys"), update.GetList<byte[]?>("values"));
-        UnsharedBytes += 2 * IntPtr.Size * values.Length + changedValues.Sum(value => value?.Length ?? 0);
-        UnsharedBytes += changedKeys.Sum(key => KeyOverheadBytes + sizeof(char) * key.Length);
-        for (var position = 0; position < changedKeys.Length; position++)
+        var (changes, version) = (update.Get<byte[]>("changes"), update.Get<string>("version"));
+        // Each written record has its index in 2 bytes, a length in 4, and its value.
+        for (var offset = 0; offset < changes.Length;)
         {
-            if (!indexes.TryGetValue(changedKeys[position], out var index)) continue;
-            values[index] = changedValues[position];
-            versions[index] = values[index] == null ? null : update.Get<string>("version");
+            var index = BinaryPrimitives.ReadUInt16LittleEndian(changes.AsSpan(offset));
+            var length = BinaryPrimitives.ReadInt32LittleEndian(changes.AsSpan(offset + 2));
+            values[index] = length < 0 ? null : changes.AsSpan(offset + 6, length).ToArray();
+            versions[index] = length < 0 ? null : version;
+            writtenKeys.Add(Keys[index]);
+            offset += 6 + Math.Max(length, 0);
         }
+        UnsharedBytes += 2 * IntPtr.Size * values.Length + changes.Length + KeyOverheadBytes * writtenKeys.Count;
     }
 
     /// <summary>The memory that the copy after an update does not share with its predecessor.</summary>
@@ -145,7 +148,7 @@ public sealed class State : RecordTable
 {
     internal State(Fields fields) : base(fields) => (Delegation, Sequence) = (fields.Get<ulong>("delegation"), fields.Get<ulong>("sequence"));
 
-    internal State(State previous, Fields update) : base(previous, update) => (Delegation, Sequence) = (previous.Delegation, update.Get<ulong>("sequence"));
+    internal State(State previous, Fields update, List<string> writtenKeys) : base(previous, update, writtenKeys) => (Delegation, Sequence) = (previous.Delegation, update.Get<ulong>("sequence"));
 
     public ulong Delegation { get; }
 

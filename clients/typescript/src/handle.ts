@@ -152,9 +152,9 @@ export class Handle implements HandleListener {
         this.#emitEvent(notice);
         break;
       case "update": {
-        const { changedKeys, writer } = notice;
-        this.state = this.state.applyChanges(notice);
-        this.#emitEvent({ type: "update", state: this.state, changedKeys, writer });
+        const [state, changedKeys] = this.state.applyChanges(notice);
+        this.state = state;
+        this.#emitEvent({ type: "update", state, changedKeys, writer: notice.writer });
         break;
       }
       case "replied": {

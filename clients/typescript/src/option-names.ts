@@ -31,6 +31,7 @@ export const JOIN_OPTIONS: OptionNames<JoinOptions> = {
   bufferBytes: 0,
   maxQueueDelayMs: 0,
   subscribe: 0,
+  updateIntervalMs: 0,
 };
 
 export const HANDLE_OPTIONS: OptionNames<HandleOptions> = {

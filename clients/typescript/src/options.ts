@@ -37,12 +37,14 @@ export interface HandleOptions {
   bufferBytes?: number;
   /** A transaction that the handle could not send within this time is refused with `unavailable`. */
   maxQueueDelayMs?: number;
+  /** The executor may hold other writers' updates for this long, 0 by default, to save packets. */
+  updateIntervalMs?: number;
 }
 
 /** A token names its slot, and cannot resume. */
 export type JoinOptions = Pick<
   HandleOptions,
-  "subscribe" | "autoRevoke" | "bufferBytes" | "maxQueueDelayMs"
+  "subscribe" | "autoRevoke" | "bufferBytes" | "maxQueueDelayMs" | "updateIntervalMs"
 >;
 
 /** An amount that moves between the integers at offset 0 of two records. */

@@ -142,10 +142,11 @@ export interface Changes {
   sequence: number;
   /** The version that all of them have now. */
   version: string;
-  changedKeys: readonly string[];
-  values: readonly (Uint8Array | null)[];
-  /** The keys of the new state, or null if they are the same. */
+  /** For each written record of the new state: its index in 2 bytes, a length in 4, and the value. */
+  changes: Uint8Array;
+  /** Those of the new state, and those that changed. Both are null unless keys entered or left. */
   keys: readonly string[] | null;
+  changedKeys: readonly string[] | null;
 }
 
 /** All records of a delegation at one sequence. A ledger checkpoint has no versions. */
@@ -167,21 +168,25 @@ export class State extends RecordTable {
     return isOwned && this.findIndex(key) === undefined ? null : super.getValue(key);
   }
 
-  /** Returns the next state. This one stays as it is. */
-  applyChanges(changes: Changes): State {
-    const keys = changes.keys ?? this.keys;
+  /** Returns the next state and the keys that changed. This state stays as it is. */
+  applyChanges(update: Changes): [State, readonly string[]] {
+    const { sequence, version, changes } = update;
+    const keys = update.keys ?? this.keys;
     const copyColumn = <T>(column: readonly (T | null)[]): (T | null)[] =>
-      changes.keys?.map((key) => column[this.findIndex(key) ?? -1] ?? null) ?? [...column];
+      update.keys?.map((key) => column[this.findIndex(key) ?? -1] ?? null) ?? column.slice();
     const [values, versions] = [copyColumn(this.values), copyColumn(this.versions)];
+    const [view, writtenKeys] = [new DataView(changes.buffer), new Array<string>()];
+    for (let offset = 0; offset < changes.length;) {
+      const index = view.getUint16(offset, true);
+      const length = view.getInt32(offset + 2, true);
+      offset += 6;
+      // Applications pass a value's `buffer` to other views, so each value has its own.
+      values[index] = length < 0 ? null : changes.slice(offset, (offset += length));
+      versions[index] = length < 0 ? null : version;
+      writtenKeys.push(keys[index] as string);
+    }
     const { delegation, prefixes } = this;
-    const { sequence } = changes;
     const next = new State({ delegation, prefixes, sequence, keys, values, versions });
-    changes.changedKeys.forEach((key, position) => {
-      const index = next.findIndex(key);
-      if (index === undefined) return;
-      values[index] = changes.values[position] ?? null;
-      versions[index] = values[index] && changes.version;
-    });
-    return next;
+    return [next, update.changedKeys ?? writtenKeys];
   }
 }

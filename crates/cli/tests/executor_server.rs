@@ -58,7 +58,7 @@ impl Fixture {
                 self.handle.issue_observer_token(TIMEOUT * 10)?.as_bytes(),
             )?,
             writer: None,
-            is_subscribed: true,
+            subscription: Some(Default::default()),
             replays: false,
         }))))
     }
@@ -80,7 +80,7 @@ fn read_until_disconnected(mut socket: TcpStream) -> Result<(Error, Vec<u64>)> {
     while let Some(payload) = take_frame(&mut input, usize::MAX)? {
         for response in decode_messages(payload) {
             match response? {
-                ExecutorResponse::Update { sequence, .. } => sequences.push(sequence.0),
+                ExecutorResponse::Update { update, .. } => sequences.push(update.sequence.0),
                 ExecutorResponse::Disconnect(error) => return Ok((*error, sequences)),
                 ExecutorResponse::Closed { ref reason, .. }
                     if let CloseReason::Error(error) = &**reason =>
@@ -161,7 +161,7 @@ async fn serves_websocket_and_frames_over_tls_and_refuses_plaintext() -> Result<
                 ExecutorResponse::Opened { .. } => {
                     fixture.handle.apply(Transaction::new().put("a", [7; 65_536])).await?;
                 }
-                ExecutorResponse::Update { writes, .. } => update_bytes = Some(writes.len()),
+                ExecutorResponse::Update { update, .. } => update_bytes = Some(update.delta.len()),
                 response => assert!(matches!(response, ExecutorResponse::Heartbeat { .. })),
             }
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leasehold_protocol::{
     AdditionId, Assignment, DelegationInfo, DelegationNumber, FIRST_NAMED_ID, Height, KeyList,
-    KeyPreamble, Sequence, SlotIndex, Version, decode_operations,
+    KeyPreamble, Sequence, SlotIndex, Version, visit_changes,
 };
 
 use crate::{Error, State};
@@ -114,20 +114,25 @@ pub struct Update {
     pub tick: Option<u64>,
     /// Present if the owner added keys. `sequence` is then that of the preceding transaction.
     pub addition: Option<AdditionId>,
-    /// The keys that `operations` name by ID.
+    /// The keys that `delta` names by ID.
     pub original_keys: KeyList,
-    /// The write set: a [`KeyPreamble`], and then only `Put`, `Patch` and `Delete`.
-    pub operations: Bytes,
+    /// The changed bytes, which [`State::apply_update`] applies.
+    pub delta: Bytes,
 }
 
 impl Update {
     /// Returns each key that was written, added or released once, in the order of the delegation's
     /// keys.
     pub fn list_changed_keys(&self) -> Vec<&str> {
-        let (preamble, writes) = KeyPreamble::split(&self.operations).unwrap_or_default();
-        let written = decode_operations(writes).flatten().map(|write| write.get_header().1);
+        let (preamble, tokens) = KeyPreamble::split(&self.delta).unwrap_or_default();
+        let mut written = Vec::new();
+        // `State::apply_update` reports a malformed delta.
+        let _ = visit_changes(tokens, &mut |id, _| {
+            written.push(id);
+            Ok(())
+        });
         let added = (FIRST_NAMED_ID..).take(self.addition.map_or(0, |_| preamble.names.len()));
-        let ids = written.chain(added).chain(preamble.releases.iter().copied());
+        let ids = written.into_iter().chain(added).chain(preamble.releases.iter().copied());
         let mut keys: Vec<_> = ids
             .filter_map(|id| {
                 Some((id.min(FIRST_NAMED_ID), preamble.find_key(&self.original_keys, id)?))

@@ -167,7 +167,6 @@ impl Core {
             | ExecutorResponse::SwitchPlanned { channel }
             | ExecutorResponse::TokenRenewed { channel, .. }
             | ExecutorResponse::SlotsReset { channel, .. }
-            | ExecutorResponse::Addition { channel, .. }
             | ExecutorResponse::Replied { channel, .. }
             | ExecutorResponse::Presence { channel, .. }
             | ExecutorResponse::Message { channel, .. }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use leasehold_protocol::{
-    self as protocol, CommittedState, DelegationNumber, Height, KeyList, KeyTable, RecordIndex,
-    RecordSet, Sequence, Version, apply_write_set,
+    self as protocol, CommittedState, DelegationNumber, FIRST_NAMED_ID, Height, KeyList,
+    KeyPreamble, KeyTable, RecordIndex, RecordSet, Sequence, Version, apply_update_delta,
+    visit_changes,
 };
 
 use crate::{Error, Result, Update};
@@ -121,11 +122,39 @@ impl State {
         self.values.get_value(index).and(self.versions.get(usize::from(index)).copied())
     }
 
+    pub(crate) fn get_position(&self) -> protocol::UpdatePosition {
+        let (Self { delegation, sequence, .. }, addition_count) =
+            (self, self.key_table.get_addition_count());
+        protocol::UpdatePosition { delegation: *delegation, sequence: *sequence, addition_count }
+    }
+
     pub fn includes_update(&self, update: &Update) -> bool {
         match update.addition {
             Some(id) => id.number <= self.key_table.get_addition_count(),
             None => update.sequence <= self.sequence,
         }
+    }
+
+    /// Returns the ascending indexes of the records that `update` has written. This state is the
+    /// result of that update, so it lacks those that have left the delegation.
+    pub fn list_written_indexes(&self, update: &Update) -> Vec<RecordIndex> {
+        let (preamble, tokens) = KeyPreamble::split(&update.delta).unwrap_or_default();
+        let mut indexes = Vec::new();
+        // `apply_update` has accepted the delta.
+        let _ = visit_changes(tokens, &mut |id, _| {
+            indexes.extend(match id {
+                ..FIRST_NAMED_ID => self.key_table.resolve_id(id).ok(),
+                _ => {
+                    (preamble.find_key(&self.keys, id)).and_then(|key| self.key_table.find_key(key))
+                }
+            });
+            Ok(())
+        });
+        if !indexes.is_sorted() {
+            protocol::sort_items(&mut indexes);
+        }
+        indexes.dedup();
+        indexes
     }
 
     /// Advances the state of [`Event::Opened`](crate::Event::Opened) or of a read by one update.
@@ -144,13 +173,7 @@ impl State {
         }
         let has_versions = self.versions.len() == self.values.len();
         let versions = (&mut self.versions, update.get_version(self.delegation));
-        apply_write_set(
-            &mut self.key_table,
-            &mut self.values,
-            versions,
-            &update.operations,
-            |_, _, _| {},
-        )?;
+        apply_update_delta(&mut self.key_table, &mut self.values, versions, &update.delta)?;
         if !has_versions {
             self.versions.clear();
         }

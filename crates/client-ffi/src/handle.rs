@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::event::{Event, EventKind};
 use crate::operations::resolve_operations;
-use crate::value::{ToValue, Value, to_items};
+use crate::value::{ToValue, Value};
 
 #[derive(Default)]
 pub struct Handle {
@@ -158,8 +158,8 @@ impl Handle {
         (self.state, self.needs_read) = (None, true);
     }
 
-    /// Returns the notice, which has the whole values of the changed records, so that no language
-    /// interprets an update. Its `keys` are those of the new state, or null if they are the same.
+    /// Returns the notice, which has the whole values of the written records in one buffer, so that
+    /// no language interprets a delta. Its `keys` are those of the new state, or null if they are the same.
     fn apply_update(&mut self, update: &Update) -> Option<Value> {
         let state = self.state.as_mut().filter(|state| !state.includes_update(update))?;
         let old_keys = state.keys.clone();
@@ -167,15 +167,22 @@ impl Handle {
             self.discard_state();
             return None;
         }
-        let changed_keys = update.list_changed_keys();
+        let mut changes = Vec::with_capacity(1024);
+        for index in state.list_written_indexes(update) {
+            let value = state.values.get_value(index);
+            changes.extend_from_slice(&index.to_le_bytes());
+            changes.extend_from_slice(&value.map_or(-1, |value| value.len() as i32).to_le_bytes());
+            changes.extend_from_slice(value.unwrap_or_default());
+        }
+        let has_new_keys = state.keys != old_keys;
         Some(map! {
             type: "update",
             sequence: update.sequence,
             writer: update.writer,
             version: update.get_version(state.delegation),
-            changed_keys: to_items(changed_keys.iter().copied()),
-            values: to_items(changed_keys.iter().map(|key| state.get_value(key))),
-            keys: (state.keys != old_keys).then_some(&state.keys),
+            changes: &changes[..],
+            keys: has_new_keys.then_some(&state.keys),
+            changed_keys: has_new_keys.then(|| update.list_changed_keys()),
         })
     }
 }

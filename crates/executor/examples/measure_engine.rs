@@ -149,7 +149,7 @@ impl Harness {
             assignment: create_assignment(index),
             token: token.clone(),
             writer: Some(SlotClaim { slot: 0, holder_id: 1, attempt: 1, rank: None }),
-            is_subscribed: false,
+            subscription: None,
             replays: false,
         };
         let (connection, payload) =

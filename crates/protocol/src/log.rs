@@ -88,44 +88,63 @@ pub enum Origin {
 pub fn apply_write_set<V: Copy>(
     keys: &mut KeyTable,
     records: &mut RecordSet,
-    (versions, version): (&mut (impl AsMut<[V]> + FromIterator<V>), V),
+    versions: (&mut (impl AsMut<[V]> + FromIterator<V>), V),
     write_set: &[u8],
-    mut visit_release: impl FnMut(&KeyTable, &RecordSet, RecordIndex),
+    visit_release: impl FnMut(&KeyTable, &RecordSet, RecordIndex),
 ) -> Result<(), Error> {
-    let mut set_version = |index: RecordIndex| {
-        versions.as_mut().get_mut(usize::from(index)).into_iter().for_each(|it| *it = version);
+    apply_with_preamble(keys, records, versions, write_set, visit_release, apply_writes)
+}
+
+/// Returns the index of a record that is about to be written, and gives it its new version.
+pub(crate) type StartWrite<'a> = dyn FnMut(RecordId) -> Result<RecordIndex, Error> + 'a;
+
+/// Changes the keys as the preamble of `encoding` says. `apply_body` applies what follows that.
+#[inline(always)]
+pub(crate) fn apply_with_preamble<V: Copy>(
+    keys: &mut KeyTable,
+    records: &mut RecordSet,
+    (versions, version): (&mut (impl AsMut<[V]> + FromIterator<V>), V),
+    encoding: &[u8],
+    mut visit_release: impl FnMut(&KeyTable, &RecordSet, RecordIndex),
+    apply_body: impl FnOnce(&mut RecordSet, &[u8], &mut StartWrite<'_>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut start_write = |index: RecordIndex, record_count: usize| {
+        versions.as_mut().get_mut(usize::from(index)).into_iter().for_each(|old| *old = version);
+        (usize::from(index) < record_count).then_some(index).ok_or_else(create_mismatch_error)
     };
-    if !KeyPreamble::is_present(write_set) {
-        return apply_writes(records, write_set, |id| keys.resolve_id(id), set_version);
+    if !KeyPreamble::is_present(encoding) {
+        let record_count = records.len();
+        return apply_body(records, encoding, &mut |id| {
+            start_write(keys.resolve_id(id)?, record_count)
+        });
     }
-    let binding = KeyBinding::new(write_set, keys, true)?;
+    let binding = KeyBinding::new(encoding, keys, true)?;
     let is_in_range = |&index: &RecordIndex| usize::from(index) < keys.get_keys().len();
     if records.len() != keys.get_keys().len() || !binding.get_released().iter().all(is_in_range) {
         return Err(create_mismatch_error());
     }
     binding.extend_records(records);
-    apply_writes(records, binding.operations, |id| binding.resolve_id(keys, id), &mut set_version)?;
+    let record_count = records.len();
+    apply_body(records, binding.operations, &mut |id| {
+        start_write(binding.resolve_id(keys, id)?, record_count)
+    })?;
     binding.get_released().iter().for_each(|&index| visit_release(keys, records, index));
     binding.compute_difference(keys, records).apply_to(keys, records, (versions, version))
 }
 
-fn create_mismatch_error() -> Error {
-    Error::Malformed("the write set does not fit the records".to_owned())
+pub(crate) fn create_mismatch_error() -> Error {
+    Error::Malformed("the changes do not fit the records".to_owned())
 }
 
 #[inline(always)]
 fn apply_writes(
     records: &mut RecordSet,
     writes: &[u8],
-    resolve_id: impl Fn(RecordId) -> Result<RecordIndex, Error>,
-    mut report_write: impl FnMut(RecordIndex),
+    start_write: &mut StartWrite<'_>,
 ) -> Result<(), Error> {
     for write in decode_operations(writes) {
         let write = write?;
-        let index = resolve_id(write.get_header().1)?;
-        if usize::from(index) >= records.len() {
-            return Err(create_mismatch_error());
-        }
+        let index = start_write(write.get_header().1)?;
         match write {
             Operation::Patch { offset, bytes, .. } => (records.get_value_mut(index))
                 .and_then(|value| value.get_mut(offset as usize..)?.get_mut(..bytes.len()))
@@ -135,7 +154,6 @@ fn apply_writes(
             Operation::Delete { .. } => records.set_value(index, None),
             _ => return Err(create_mismatch_error()),
         }
-        report_write(index);
     }
     Ok(())
 }

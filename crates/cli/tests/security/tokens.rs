@@ -37,7 +37,7 @@ impl Channel {
         reader.read_frame().await?;
         let writer = Some(SlotClaim { slot, holder_id: holder_id.into(), attempt: 1, rank: None });
         let open =
-            Open { channel: 0, assignment, token, writer, is_subscribed: false, replays: false };
+            Open { channel: 0, assignment, token, writer, subscription: None, replays: false };
         let mut channel = Self { reader, sequence: Sequence(0) };
         let fence = FenceCondition { needs_vacancy: false, holder_tag: holder_id - 1 };
         channel.sequence =

@@ -57,9 +57,9 @@ fn disconnects_a_slow_subscriber_with_a_reason_and_serves_the_fast_one() {
 
         let mut received_count = 0;
         let count_updates = |response: &ExecutorResponse| {
-            if let ExecutorResponse::Update { sequence, .. } = *response {
+            if let ExecutorResponse::Update { update, .. } = *response {
                 received_count += 1;
-                assert_eq!(sequence, received_count, "an update was skipped");
+                assert_eq!(update.sequence, received_count, "an update was skipped");
             }
             false
         };

@@ -151,12 +151,13 @@ impl Handle {
         let token = environment.get_token(&self.credential, Some(assignment.lease), height);
         self.renewal.iter_mut().for_each(|renewal| renewal.is_in_open = true);
         let is_closing = self.admission.get_close_reason().is_some();
+        self.opening_position = self.outcomes.subscriber;
         let open = Box::new(Open {
             channel: address.channel,
             assignment,
             token,
             writer: self.slot.start_attempt().filter(|_| !is_closing),
-            is_subscribed: self.options.is_subscribed,
+            subscription: self.get_subscription(),
             replays: self.options.replays,
         });
         let request =

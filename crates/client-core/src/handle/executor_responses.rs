@@ -3,22 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use leasehold_protocol::wire::{
-    CloseReason, ExecutorResponse, Opened, Snapshot, StandbyAddress, get_update_cost,
-};
-use leasehold_protocol::{self as protocol, AdditionId, KeyPreamble, Origin, Sequence};
+use leasehold_protocol::wire::{CloseReason, ExecutorResponse, Opened, Snapshot, StandbyAddress};
+use leasehold_protocol::{self as protocol, KeyPreamble};
 
 use super::channel::{Channel, OpenChannel};
 use super::outcomes::Recovery;
 use super::reads::Reader;
 use super::slot::EpochRelation;
-use super::subscription::SubscriberPosition;
 use super::{Admission, Handle, Phase, Startup};
 use crate::backoff::add_jitter;
 use crate::core::Context;
 use crate::environment::Environment;
-use crate::{Event, State, Update};
+use crate::{Event, State};
 
 /// The delay after a transaction that the executor refused for now.
 const PAUSE_TIME: Duration = Duration::from_millis(100);
@@ -55,22 +51,17 @@ impl Handle {
                 context.ledger.nodes.raise_height(context.environment.now, watermark.height);
                 self.outcomes.report_committed(&mut context.environment, watermark);
             }
-            ExecutorResponse::Update { channel, sequence, origin, writes } => {
-                self.handle_update(context, sequence, (Some(origin), None), writes);
+            ExecutorResponse::Update { channel, update } => {
+                self.handle_update(context, &update);
                 // The application has seen this transaction, so a replay must include it even if
                 // the acknowledgement is lost. Only a program has replies, and it cannot replay.
-                if let Origin::Slot { slot, number } = origin
-                    && self.options.replays
-                    && Some(slot) == self.slot.get_index()
-                    && number == self.outcomes.pipeline.get_slot_count() + 1
-                {
+                if self.options.replays && self.is_own_update(&update) {
+                    let (number, sequence) =
+                        (self.outcomes.pipeline.get_slot_count() + 1, update.sequence);
                     let applied =
                         ExecutorResponse::Applied { channel, number, sequence, run_length: 1 };
                     self.handle_response(context, applied);
                 }
-            }
-            ExecutorResponse::Addition { sequence, id, writes, .. } => {
-                self.handle_update(context, sequence, (None, Some(id)), writes);
             }
             ExecutorResponse::Presence { presence, .. } => self.report_presence(context, presence),
             ExecutorResponse::Message { writer, payload, .. } => {
@@ -150,7 +141,7 @@ impl Handle {
 
     fn handle_opened(&mut self, context: &mut Context, opened: Opened) {
         self.raise_slot_generations(&opened.slot_generations);
-        let Opened { snapshot, watermark, writer, standby, presence, .. } = opened;
+        let Opened { missed_updates, snapshot, watermark, writer, standby, presence, .. } = opened;
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         let Channel::Opening(address) = *channel else { return };
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
@@ -184,9 +175,9 @@ impl Handle {
         let addition_count = state.key_table.get_addition_count();
         channel.announce_replay(context, &self.outcomes.pipeline, addition_count);
         self.report_failover(&mut context.environment);
+        self.report_missed_updates(&mut context.environment, &missed_updates);
         self.outcomes.report_skipped_updates(&mut context.environment, &state);
-        self.outcomes.subscriber =
-            self.options.is_subscribed.then(|| SubscriberPosition::from_state(&state));
+        self.outcomes.subscriber = self.options.is_subscribed.then(|| state.get_position());
         self.outcomes.emit_event(&mut context.environment, Event::Opened(Arc::new(state)));
         self.set_standby(context, standby);
         self.report_presence(context, presence);
@@ -248,47 +239,6 @@ impl Handle {
         };
         channel.pause_until(add_jitter(&mut context.environment, pause));
         context.environment.ready.push(self.outcomes.handle);
-    }
-
-    fn handle_update(
-        &mut self,
-        context: &mut Context,
-        sequence: Sequence,
-        (origin, addition): (Option<Origin>, Option<AdditionId>),
-        writes: &[u8],
-    ) {
-        let (Some(channel), Startup::Complete(keys)) =
-            (self.phase.get_open_channel(), &self.startup)
-        else {
-            return;
-        };
-        channel.consume_update(context, get_update_cost(writes));
-        // The next `Opened` replaces the application's state.
-        if self.outcomes.get_awaited_checkpoint().is_some() {
-            return;
-        }
-        let operations = Bytes::copy_from_slice(writes);
-        let (writer, tick) = match origin {
-            Some(Origin::Slot { slot, .. }) => (Some(slot), None),
-            Some(Origin::Timer { tick }) => (None, Some(tick)),
-            _ => (None, None),
-        };
-        match writer.is_some() && writer == self.slot.get_index() {
-            true => self.outcomes.observe_own_update(sequence),
-            false => self.outcomes.observe_sequence(sequence),
-        }
-        let update = Update {
-            sequence,
-            writer,
-            tick,
-            addition,
-            original_keys: keys.get_original_keys().clone(),
-            operations,
-        };
-        if let Some(position) = &mut self.outcomes.subscriber {
-            position.record_update(&update);
-        }
-        self.outcomes.emit_event(&mut context.environment, Event::Update(update));
     }
 
     fn handle_snapshot(&mut self, context: &mut Context, snapshot: Snapshot) {

@@ -73,6 +73,7 @@ impl Handle {
             created: None,
             recoverable: None,
             renewal: None,
+            opening_position: None,
             slot_generations: Default::default(),
             queue_delays: options.max_queue_delay.map(|delay| Box::new(QueueDelays::new(delay))),
             private_prefixes: Default::default(),

@@ -137,6 +137,8 @@ pub(crate) struct Handle {
     public: protocol::PublicKeys,
     credential: Credential,
     renewal: Option<renewal::Renewal>,
+    /// That of the last `Open`'s subscription.
+    opening_position: Option<protocol::UpdatePosition>,
     /// No executor that serves the delegation accepts a token of an earlier generation.
     pub slot_generations: protocol::SlotGenerations,
     pub options: HandleOptions,

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    CommittedState, DelegationNumber, KeyPreamble, Operation, Sequence, Time, Version,
-    decode_operations,
+    CommittedState, DelegationNumber, KeyPreamble, Operation, Sequence, Time, UpdatePosition,
+    Version, decode_operations,
 };
 use rustc_hash::FxHashMap;
 
 use super::pipeline::Pipeline;
-use super::subscription::SubscriberPosition;
 use crate::environment::Environment;
 use crate::{CallResult, Committed, Error, Event, HandleId, Rollback, State};
 
@@ -59,7 +58,7 @@ pub(super) struct Outcomes {
     pub replay_base: ReplayBase,
     last_ended: DelegationNumber,
     /// `None` until a subscribed handle has opened.
-    pub subscriber: Option<SubscriberPosition>,
+    pub subscriber: Option<UpdatePosition>,
 }
 
 impl Outcomes {
@@ -90,10 +89,13 @@ impl Outcomes {
 
     /// Precedes each event that replaces a subscriber's state with `state`.
     pub fn report_skipped_updates(&mut self, environment: &mut Environment, state: &State) {
-        if self.subscriber.is_some_and(|position| position.is_behind(state)) {
+        let next = state.get_position();
+        if self.subscriber.is_some_and(|position| {
+            position.sequence < next.sequence || position.addition_count < next.addition_count
+        }) {
             self.emit_event(environment, Event::UpdatesDropped);
         }
-        self.subscriber = self.subscriber.map(|_| SubscriberPosition::from_state(state));
+        self.subscriber = self.subscriber.map(|_| next);
     }
 
     pub fn is_committed(&self, sequence: Sequence) -> bool {

@@ -1,29 +1,67 @@
-//! Detects the updates that a subscriber misses between two states of its delegation.
+//! Passes updates to a subscriber, and follows how far they have advanced its state.
 
-use leasehold_protocol::Sequence;
+use bytes::Bytes;
+use leasehold_protocol::wire::{Subscription, decode_messages, get_update_cost};
+use leasehold_protocol::{UpdateCause, UpdateEntry};
 
-use crate::{State, Update};
+use super::{Handle, Startup};
+use crate::core::Context;
+use crate::environment::Environment;
+use crate::{Event, Update};
 
-/// How far a subscriber's events have advanced its state.
-#[derive(Clone, Copy)]
-pub(super) struct SubscriberPosition {
-    sequence: Sequence,
-    /// An addition of keys has no sequence of its own.
-    addition_count: u32,
-}
-
-impl SubscriberPosition {
-    pub fn from_state(state: &State) -> Self {
-        Self { sequence: state.sequence, addition_count: state.key_table.get_addition_count() }
+impl Handle {
+    pub(super) fn get_subscription(&self) -> Option<Subscription> {
+        let interval_ms = self.options.update_interval.as_millis();
+        self.options.is_subscribed.then(|| Subscription {
+            position: self.outcomes.subscriber,
+            update_interval_ms: interval_ms.try_into().unwrap_or(u16::MAX),
+        })
     }
 
-    pub fn record_update(&mut self, update: &Update) {
-        self.sequence = update.sequence;
-        self.addition_count = update.addition.map_or(self.addition_count, |id| id.number);
+    pub(super) fn is_own_update(&self, update: &UpdateEntry<'_>) -> bool {
+        self.slot.get_index().is_some_and(|slot| update.cause == UpdateCause::Slot(slot))
     }
 
-    /// Whether `state` includes an update that the subscriber has not received.
-    pub fn is_behind(self, state: &State) -> bool {
-        self.sequence < state.sequence || self.addition_count < state.key_table.get_addition_count()
+    pub(super) fn handle_update(&mut self, context: &mut Context, update: &UpdateEntry<'_>) {
+        let Some(channel) = self.phase.get_open_channel() else { return };
+        channel.consume_update(context, get_update_cost(update.delta));
+        // The next `Opened` replaces the application's state.
+        if self.outcomes.get_awaited_checkpoint().is_some() {
+            return;
+        }
+        match self.is_own_update(update) {
+            true => self.outcomes.observe_own_update(update.sequence),
+            false => self.outcomes.observe_sequence(update.sequence),
+        }
+        self.report_update(&mut context.environment, update);
+    }
+
+    /// `encodings` follow the position that the `Open` had. A rollback may have changed that since.
+    pub(super) fn report_missed_updates(
+        &mut self,
+        environment: &mut Environment,
+        encodings: &[u8],
+    ) {
+        if self.outcomes.subscriber == self.opening_position {
+            for update in decode_messages(encodings).map_while(Result::ok) {
+                self.report_update(environment, &update);
+            }
+        }
+    }
+
+    fn report_update(&mut self, environment: &mut Environment, entry: &UpdateEntry<'_>) {
+        let Startup::Complete(keys) = &self.startup else { return };
+        let (mut writer, mut tick, mut addition) = (None, None, None);
+        match entry.cause {
+            UpdateCause::Slot(slot) => writer = Some(slot),
+            UpdateCause::Timer { tick: number } => tick = Some(number),
+            UpdateCause::Addition(id) => addition = Some(id),
+            UpdateCause::Program => {}
+        }
+        let (sequence, delta) = (entry.sequence, Bytes::copy_from_slice(entry.delta));
+        let original_keys = keys.get_original_keys().clone();
+        let update = Update { sequence, writer, tick, addition, original_keys, delta };
+        self.outcomes.subscriber.iter_mut().for_each(|position| position.advance_past(entry));
+        self.outcomes.emit_event(environment, Event::Update(update));
     }
 }

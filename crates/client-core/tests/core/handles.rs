@@ -9,8 +9,8 @@ use leasehold_protocol::wire::{
     CloseReason, ExecutorRequest, ExecutorResponse, LedgerResponse, Snapshot,
 };
 use leasehold_protocol::{
-    AbandonCause, Body, Continuation, DelegationNumber, Effect, Error, Origin, Outcome, Sequence,
-    SlotState, check_limit,
+    AbandonCause, Body, Continuation, DelegationNumber, Effect, Error, Outcome, Sequence,
+    SlotState, UpdateCause, UpdateEntry, UpdateWriter, check_limit,
 };
 
 use crate::fixture::Fixture;
@@ -355,14 +355,12 @@ fn reports_the_outcomes_of_sent_transactions_after_detaching() {
 #[test]
 fn names_the_writer_and_the_changed_keys_of_an_update() {
     let (mut fixture, _) = open_handles(1, 0, false);
-    let mut writes = TransactionBuffer::new();
-    writes.patch(0, 0, &[1]).patch(0, 1, &[2]);
-    fixture.send_from_executor(ExecutorResponse::Update {
-        channel: 0,
-        sequence: Sequence(1),
-        origin: Origin::Slot { slot: 5, number: 1 },
-        writes: writes.as_bytes(),
-    });
+    let mut delta = Vec::new();
+    let mut writer = UpdateWriter::new(&mut delta);
+    writer.write_value(0, None, Some(&[1]));
+    writer.write_value(0, Some(&[1]), Some(&[2]));
+    let update = UpdateEntry { sequence: Sequence(1), cause: UpdateCause::Slot(5), delta: &delta };
+    fixture.send_from_executor(ExecutorResponse::Update { channel: 0, update });
     let Some((_, Event::Update(update))) = fixture.core.drain_events().next() else {
         panic!("the first event is not an update");
     };

@@ -59,6 +59,7 @@ fn opens_a_delegation_whose_snapshot_takes_longer_than_every_timeout() {
     open_observer(&mut fixture, Duration::from_secs(2));
     let channel = take_opens(&mut fixture)[0].channel;
     let opened = Box::new(Opened {
+        missed_updates: Default::default(),
         slot_generations: Default::default(),
         presence: Default::default(),
         standby: None,

@@ -3,7 +3,7 @@
 use leasehold_client_core::Event;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{CloseReason, ExecutorRequest, ExecutorResponse, Watermark};
-use leasehold_protocol::{Continuation, Error, Origin, Sequence, SlotState};
+use leasehold_protocol::{Continuation, Error, Sequence, SlotState, UpdateCause};
 
 use crate::fixture::Fixture;
 use crate::steps::*;
@@ -109,11 +109,7 @@ fn reports_no_state_for_a_rollback_whose_private_records_the_ledger_withholds() 
 #[test]
 fn replays_an_own_update_whose_acknowledgement_was_lost() {
     let (mut fixture, _) = open_handles(1, 2, true);
-    for number in 1..=2 {
-        let (sequence, origin) = (Sequence(number), Origin::Slot { slot: 0, number });
-        let update = ExecutorResponse::Update { channel: 0, sequence, origin, writes: &[] };
-        fixture.send_from_executor(update);
-    }
+    (1..=2).for_each(|sequence| send_update(&mut fixture, sequence, UpdateCause::Slot(0)));
     revert_and_resume(&mut fixture);
     grant_opens(&mut fixture, Sequence(0));
     assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1", "applied 2..=2", "replayed 1..=2"]);
@@ -123,15 +119,8 @@ fn replays_an_own_update_whose_acknowledgement_was_lost() {
 fn infers_an_exact_sequence_only_if_no_other_writer_can_have_it() {
     for (update_count, other_count) in (0..=2).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
         let (mut fixture, _) = open_handles(1, 2, false);
-        for number in 1..=update_count {
-            let (sequence, origin) = (Sequence(number), Origin::Slot { slot: 0, number });
-            fixture.send_from_executor(ExecutorResponse::Update {
-                channel: 0,
-                sequence,
-                origin,
-                writes: &[],
-            });
-        }
+        (1..=update_count)
+            .for_each(|sequence| send_update(&mut fixture, sequence, UpdateCause::Slot(0)));
         commit_on_ledger(&mut fixture, 1, Sequence(2 + other_count), 2);
         fixture.disconnect_executor();
         fixture.advance_time(2 * BLOCK_TIME);

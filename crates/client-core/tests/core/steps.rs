@@ -75,6 +75,7 @@ pub fn create_snapshot(sequence: Sequence, addition_count: u32) -> Snapshot {
 pub fn create_opened(open: &Open, sequence: Sequence, addition_count: u32) -> Opened {
     let grant = SlotGrant { epoch: 0, rank: RANK, count: sequence.0, last_sequence: sequence };
     Opened {
+        missed_updates: Default::default(),
         slot_generations: Default::default(),
         presence: Default::default(),
         standby: None,
@@ -197,4 +198,11 @@ pub fn send_receipt(fixture: &mut Fixture, submission: &Submission, effect: Effe
 
 pub fn take_bodies(fixture: &mut Fixture) -> Vec<Body> {
     fixture.submissions.drain(..).map(|entry| entry.signed.transaction.body).collect()
+}
+
+/// Sends an update without a change on channel 0.
+pub fn send_update(fixture: &mut Fixture, sequence: u64, cause: leasehold_protocol::UpdateCause) {
+    let update =
+        leasehold_protocol::UpdateEntry { sequence: Sequence(sequence), cause, delta: &[] };
+    fixture.send_from_executor(ExecutorResponse::Update { channel: 0, update });
 }

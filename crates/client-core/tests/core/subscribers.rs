@@ -2,8 +2,8 @@
 
 use leasehold_client_core::{Credential, Event, HandleOptions, Target};
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::wire::{CloseReason, ExecutorResponse};
-use leasehold_protocol::{Continuation, End, EndReason, Origin, Sequence};
+use leasehold_protocol::wire::{CloseReason, ExecutorResponse, Opened, encode_value};
+use leasehold_protocol::{Continuation, End, EndReason, Sequence, UpdateCause, UpdateEntry};
 
 use crate::fixture::Fixture;
 use crate::steps::*;
@@ -47,10 +47,8 @@ fn announces_the_updates_that_a_subscriber_missed_at_the_end() {
 
 /// Returns a subscriber that has received the update at sequence 1.
 fn open_updated_subscriber() -> Fixture {
-    let (mut fixture, origin) = (open_subscriber(), Origin::Timer { tick: 0 });
-    let update =
-        ExecutorResponse::Update { channel: 0, sequence: Sequence(1), origin, writes: &[] };
-    fixture.send_from_executor(update);
+    let mut fixture = open_subscriber();
+    send_update(&mut fixture, 1, UpdateCause::Timer { tick: 0 });
     take_state_events(&mut fixture);
     fixture
 }
@@ -58,6 +56,7 @@ fn open_updated_subscriber() -> Fixture {
 fn take_state_events(fixture: &mut Fixture) -> Vec<&'static str> {
     let get_name = |(_, event)| match event {
         Event::UpdatesDropped => Some("updates_dropped"),
+        Event::Update(_) => Some("update"),
         Event::Opened(_) => Some("opened"),
         Event::RolledBack { .. } => Some("rolled_back"),
         _ => None,
@@ -96,5 +95,24 @@ fn announces_the_committed_updates_that_a_subscriber_missed_before_a_rollback() 
         fixture.advance_time(2 * BLOCK_TIME);
         let expected = &["updates_dropped", "rolled_back"][usize::from(committed_sequence < 2)..];
         assert_eq!(take_state_events(&mut fixture), expected, "{committed_sequence}");
+    }
+}
+
+#[test]
+fn continues_from_its_position_and_announces_only_what_the_executor_no_longer_has() {
+    for (sequence, expected) in
+        [(2, &["update", "opened"][..]), (3, &["update", "updates_dropped", "opened"])]
+    {
+        let mut fixture = open_updated_subscriber();
+        fixture.disconnect_executor();
+        fixture.advance_time(2 * BLOCK_TIME);
+        let open = take_opens(&mut fixture).pop().unwrap();
+        assert_eq!(open.subscription.unwrap().position.unwrap().sequence, Sequence(1));
+        let update = UpdateEntry { sequence: Sequence(2), cause: UpdateCause::Slot(1), delta: &[] };
+        let missed_updates = encode_value(&update).into();
+        let opened =
+            Box::new(Opened { missed_updates, ..create_opened(&open, Sequence(sequence), 0) });
+        fixture.send_from_executor(ExecutorResponse::Opened { channel: open.channel, opened });
+        assert_eq!(take_state_events(&mut fixture), expected);
     }
 }

@@ -163,6 +163,7 @@ where
         "auto_revoke" => auto_revoke,
         "replay_timeout_ms" => replay_timeout,
         "buffer_bytes" => buffer_bytes,
+        "update_interval_ms" => update_interval,
         "max_queue_delay_ms" => max_queue_delay,
         "transaction_overhead_bytes" => transaction_overhead_bytes,
     });

@@ -198,6 +198,13 @@ impl<T> HandleBuilder<T> {
         self
     }
 
+    /// Lets the executor hold other writers' updates for up to `interval`, and send them with this
+    /// handle's next acknowledgement. That saves most packets. The default is 0.
+    pub fn update_interval(mut self, interval: Duration) -> Self {
+        self.options.update_interval = interval;
+        self
+    }
+
     /// Makes [`buffer_bytes`](Self::buffer_bytes) limit the uncommitted transactions also without
     /// replay, and adds `byte_count` to the size of each. It is for callers that keep memory of their
     /// own per transaction.

@@ -56,7 +56,7 @@ impl Stream {
 
 fn get_update_bytes(event: &Event) -> usize {
     match event {
-        Event::Update(update) => update.operations.len(),
+        Event::Update(update) => update.delta.len(),
         Event::Message { payload, .. } => payload.len(),
         _ => 0,
     }
@@ -164,7 +164,7 @@ impl Waiters {
             match (std::mem::replace(&mut self.is_dropping_updates, is_dropping), is_dropping) {
                 (true, true) => return,
                 (false, true) => event = Event::UpdatesDropped,
-                (_, false) => stream.update_bytes += update.operations.len(),
+                (_, false) => stream.update_bytes += update.delta.len(),
             }
         }
         stream.events.push_back((tag, event));
@@ -271,7 +271,7 @@ mod tests {
             tick: None,
             addition: None,
             original_keys: keys.clone(),
-            operations: Bytes::new(),
+            delta: Bytes::new(),
         });
         let snapshot = Event::Snapshot(Arc::new(State {
             delegation: DelegationNumber(1),

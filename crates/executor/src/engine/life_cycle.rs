@@ -108,7 +108,12 @@ impl Engine {
                 self.channels.replicate_entry(&self.delegations[index], LogEntry::Addition(entry));
                 work_bytes += entry.writes.len();
                 self.channels.interrupt_replays(&mut self.delegations, index);
-                self.channels.publish_addition(&mut self.delegations, index, &entry);
+                self.channels.publish_update(
+                    &mut self.delegations[index],
+                    LogEntry::Addition(entry),
+                    now,
+                );
+                self.channels.close_slow_consumers(&mut self.delegations);
             }
         }
         work_bytes

@@ -205,7 +205,7 @@ impl Engine {
         }
         self.resume_backlog(now);
         self.run_programs(now);
-        self.channels.connections.schedule_heartbeats(now);
+        self.channels.connections.schedule_output(now);
     }
 
     /// Reports time that the driver did not spend waiting, and the part of it that it spent in
@@ -243,7 +243,7 @@ impl Engine {
             .min(self.voters.transfers.loader.resume_at.unwrap_or(Time::MAX))
             .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
             .min(self.standby.get_deadline())
-            .min(self.channels.connections.get_heartbeat_deadline())
+            .min(self.channels.connections.get_output_deadline())
     }
 
     fn check_presence(&mut self, now: Time) {

@@ -34,7 +34,7 @@ pub fn create_open(assignment: Assignment) -> Open {
         assignment,
         token,
         writer: Some(create_claim(1, 1)),
-        is_subscribed: false,
+        subscription: None,
         replays: false,
     }
 }
@@ -114,6 +114,10 @@ impl Fixture {
                 connection,
                 &[ExecutorRequest::from_open(open.clone().into(), fence)],
             );
+            // Among many connections, an observer's open runs from the backlog.
+            if open.writer.is_none() && !self.engine.is_accepting_input(connection) {
+                self.engine.run_tasks(self.now);
+            }
             let responses = self.receive_responses(connection);
             match responses.first().and_then(find_close_reason) {
                 Some(CloseReason::SlotHeld { holder_tag: tag }) if holder_tag == 0 => {

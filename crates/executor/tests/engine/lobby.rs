@@ -70,8 +70,10 @@ impl Lobby {
             is_silent: false,
             responses: Vec::new(),
         });
-        let open =
-            ExecutorRequest::from_open(Box::new(Open { is_subscribed: true, ..open }), fence);
+        let open = ExecutorRequest::from_open(
+            Box::new(Open { subscription: Some(Default::default()), ..open }),
+            fence,
+        );
         self.send_requests(self.clients.len() - 1, &[open, ExecutorRequest::Ping]);
         self.clients.len() - 1
     }

@@ -132,11 +132,10 @@ fn runs_the_connect_handler_before_the_input_of_a_returning_slot() {
         &[ExecutorRequest::Apply { channel: 0, number: 1, operations: &[CALL_MARKER, 0] }],
     );
     let origins = lobby.clients[0].responses.iter().filter_map(|response| match response {
-        Response::Update { origin, .. } => Some(*origin),
+        Response::Update { update, .. } => Some(update.cause),
         _ => None,
     });
-    let expected =
-        [Origin::Presence { slot: 2, is_connected: true }, Origin::Slot { slot: 2, number: 1 }];
+    let expected = [UpdateCause::Program, UpdateCause::Slot(2)];
     assert_eq!(Vec::from_iter(origins), expected);
 }
 

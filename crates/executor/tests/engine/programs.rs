@@ -68,7 +68,8 @@ pub fn call_program(
 fn subscribe(cluster: &mut Cluster, executor: usize, assignment: Assignment) -> (Writer, Opened) {
     let fixture = &mut cluster.executors[executor];
     let connection = fixture.engine.open_connection(fixture.now);
-    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
+    let open =
+        Open { writer: None, subscription: Some(Default::default()), ..create_open(assignment) };
     fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
     cluster.exchange_messages();
     cluster.executors[executor].await_opened(connection).unwrap()
@@ -77,7 +78,9 @@ fn subscribe(cluster: &mut Cluster, executor: usize, assignment: Assignment) -> 
 fn receive_ticks(fixture: &mut Fixture, subscriber: &Writer) -> Vec<u64> {
     let responses = fixture.receive_responses(subscriber.connection).into_iter();
     let ticks = responses.filter_map(|response| match response {
-        Response::Update { origin: Origin::Timer { tick }, .. } => Some(tick),
+        Response::Update {
+            update: UpdateEntry { cause: UpdateCause::Timer { tick }, .. }, ..
+        } => Some(tick),
         _ => None,
     });
     ticks.collect()
@@ -187,13 +190,13 @@ fn continues_from_the_checkpoint_after_a_revert_with_the_same_numbers_from_a_pub
     let assignment = start_match(&mut cluster, &module, request);
     cluster.run_blocks(3);
     let fixture = &mut cluster.executors[0];
-    let (writer, _) =
-        fixture.open_channel(Open { is_subscribed: true, ..create_open(assignment) }).unwrap();
+    let (writer, _) = fixture
+        .open_channel(Open { subscription: Some(Default::default()), ..create_open(assignment) })
+        .unwrap();
     fixture.send_requests(writer.connection, &[ExecutorRequest::Checkpoint { channel: 0 }]);
     cluster.run_blocks(12);
     let select_ticks = |responses: Vec<Response>, after: Sequence| -> Vec<_> {
-        let is_later =
-            |it: &Response| matches!(it, Response::Update { sequence, .. } if *sequence > after);
+        let is_later = |it: &Response| matches!(it, Response::Update { update, .. } if update.sequence > after);
         responses.into_iter().filter(is_later).collect()
     };
     let committed = cluster.executors[0].get_info(assignment).committed_sequence;

@@ -77,7 +77,8 @@ fn is_applied(response: &Response) -> bool {
 #[test]
 fn holds_acknowledgements_updates_and_checkpoints_until_the_standby_has_the_entry() {
     let (mut cluster, assignment, mut writer) = start_match(2);
-    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
+    let open =
+        Open { writer: None, subscription: Some(Default::default()), ..create_open(assignment) };
     let subscriber = cluster.open_channel(PRIMARY, open).unwrap().0;
     cluster.holds_answers = true;
     cluster.send_put(PRIMARY, &mut writer, b"a");

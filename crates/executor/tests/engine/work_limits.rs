@@ -33,7 +33,8 @@ fn large_update_waits_for_other_clients_and_closes_the_subscribers_beyond_its_li
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);
     let writer = fixture.open_writer(assignment).connection;
-    let open = Open { writer: None, is_subscribed: true, ..create_open(assignment) };
+    let open =
+        Open { writer: None, subscription: Some(Default::default()), ..create_open(assignment) };
     let subscribers = [(); 200].map(|()| fixture.open_channel(open.clone()).unwrap().0.connection);
     let operations = &encode_put(0, &[1; MAX_RECORD_BYTES]).repeat(8);
     fixture.send_requests(writer, &[ExecutorRequest::Apply { channel: 0, number: 1, operations }]);
@@ -42,7 +43,10 @@ fn large_update_waits_for_other_clients_and_closes_the_subscribers_beyond_its_li
     let responses = fixture.receive_responses(writer);
     assert!(matches!(responses[..], [Response::Applied { .. }]), "{responses:?}");
 
-    let served_count = (96 << 20) / get_update_cost(operations) as usize;
+    let mut delta = Vec::new();
+    let mut expected = UpdateWriter::new(&mut delta);
+    (0..8).for_each(|_| expected.write_value(0, None, Some(&[1; MAX_RECORD_BYTES])));
+    let served_count = (96 << 20) / get_update_cost(&delta) as usize;
     for (index, connection) in subscribers.into_iter().enumerate() {
         let [response] = &fixture.receive_responses(connection)[..] else { panic!("{index}") };
         let expected = (index >= served_count).then_some(CloseReason::Error(Error::SlowConsumer));

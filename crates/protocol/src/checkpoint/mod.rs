@@ -4,7 +4,7 @@ mod delta;
 mod encoding;
 mod key_changes;
 pub(crate) mod list;
-mod selection;
+pub(crate) mod selection;
 mod table;
 
 use bytes::Bytes;

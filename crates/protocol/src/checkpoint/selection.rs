@@ -13,11 +13,11 @@ use crate::varint::{DecodeError, Reader, get_varint_length, write_varint};
 
 pub(super) const SELECT_ALL: u8 = 1;
 
-pub(super) type Runs = SmallVec<[Range<usize>; 4]>;
+pub(crate) type Runs = SmallVec<[Range<usize>; 4]>;
 
 /// A bitmap whose last word is not zero.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Selection(SmallVec<[u64; 2]>);
+pub(crate) struct Selection(SmallVec<[u64; 2]>);
 
 impl Selection {
     pub fn is_empty(&self) -> bool {

@@ -9,8 +9,8 @@ use super::resolved::Members;
 use crate::wire::Snapshot;
 use crate::{
     CommittedState, Error, FIRST_NAMED_ID, Height, KeyIdentity, KeyList, KeyPreamble, KeySet,
-    KeyTable, Operation, OperationFailure, RecordId, RecordIndex, RecordSet, Records, Version,
-    decode_operations,
+    KeyTable, OperationFailure, RecordId, RecordIndex, RecordSet, Records, UpdateWriter, Version,
+    visit_changes,
 };
 
 const NO_VERSION: Version = Version::Ledger { height: Height(0), index: 0 };
@@ -91,9 +91,14 @@ impl ReadFilter {
         (keys, sources, values)
     }
 
-    /// Returns the readable part of a write set of `table`'s delegation.
-    pub fn filter_writes(&self, table: &KeyTable, writes: &[u8]) -> Result<Vec<u8>, Error> {
-        let (preamble, operations) = KeyPreamble::split(writes)?;
+    /// Replaces `output` with the readable part of an update's `delta` of `table`'s delegation.
+    pub fn filter_delta(
+        &self,
+        table: &KeyTable,
+        delta: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), Error> {
+        let (preamble, tokens) = KeyPreamble::split(delta)?;
         let mut filtered = KeyPreamble::default();
         // For each name: its ID in `filtered`, and whether it is readable.
         let mut names = SmallVec::<[Option<(RecordId, bool)>; 8]>::new();
@@ -109,19 +114,14 @@ impl ReadFilter {
         };
         filtered.releases =
             preamble.releases.iter().filter_map(|&id| Some(translate_id(id)?.0)).collect();
-        let mut output = Vec::new();
-        filtered.encode(&mut output);
-        for operation in decode_operations(operations) {
-            let mut operation = operation?;
-            if let Operation::Patch { record, .. }
-            | Operation::Put { record, .. }
-            | Operation::Delete { record } = &mut operation
-                && let Some((id, true)) = translate_id(*record)
-            {
-                *record = id;
-                operation.encode(&mut output);
+        output.clear();
+        filtered.encode(output);
+        let mut writer = UpdateWriter::new(output);
+        visit_changes(tokens, &mut |id, change| {
+            if let Some((id, true)) = translate_id(id) {
+                writer.write_change(id, change);
             }
-        }
-        Ok(output)
+            Ok(())
+        })
     }
 }

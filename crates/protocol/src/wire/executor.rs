@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::{OpenStream, StreamStatus, append_value};
 use crate::varint::{Reader, write_varint};
 use crate::{
-    AdditionId, Assignment, End, Error, GroupEpoch, GroupId, Height, HolderRank, KeyTable, LeaseId,
-    Origin, Presence, Recipients, RecordSet, Sequence, SlotIndex, Version,
+    Assignment, End, Error, GroupEpoch, GroupId, Height, HolderRank, KeyTable, LeaseId, Presence,
+    Recipients, RecordSet, Sequence, SlotIndex, Version,
 };
 
 /// Chosen by the client, and unique among the connection's open channels. The executor indexes a
@@ -28,8 +28,8 @@ pub const MIN_REPORTED_IDLE_TIME: Duration = Duration::from_secs(2);
 
 /// Returns an update's share of [`UPDATE_WINDOW`]: its bytes, and a fixed part for handling it.
 #[inline]
-pub fn get_update_cost(writes: &[u8]) -> u32 {
-    128 + writes.len() as u32
+pub fn get_update_cost(delta: &[u8]) -> u32 {
+    128 + delta.len() as u32
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,9 +145,17 @@ pub struct Open {
     /// `None` opens the channel as an observer.
     pub writer: Option<SlotClaim>,
     /// Requests an `Update` for each later transaction, from any slot.
-    pub is_subscribed: bool,
+    pub subscription: Option<Subscription>,
     /// The writer would submit its transactions again after a revert. A program's match refuses it.
     pub replays: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// That of the subscriber's state, if it has one. It then gets [`Opened::missed_updates`].
+    pub position: Option<crate::UpdatePosition>,
+    /// The longest time for which the executor may hold updates, to send them with other output.
+    pub update_interval_ms: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,23 +191,11 @@ pub enum ExecutorResponse<'a> {
         number: u64,
         error: Box<Error>,
     },
-    /// An applied transaction, for a subscribed channel.
+    /// For a subscribed channel.
     Update {
         channel: ChannelId,
-        sequence: Sequence,
-        origin: Origin,
-        /// The input of [`crate::apply_write_set`].
-        #[serde(with = "serde_bytes")]
-        writes: &'a [u8],
-    },
-    /// Keys that were added after the transaction at `sequence`, for a subscribed channel.
-    Addition {
-        channel: ChannelId,
-        sequence: Sequence,
-        id: AdditionId,
-        /// As in `Update`.
-        #[serde(with = "serde_bytes")]
-        writes: &'a [u8],
+        #[serde(borrow)]
+        update: crate::UpdateEntry<'a>,
     },
     Opened {
         channel: ChannelId,
@@ -285,6 +281,14 @@ pub enum ExecutorResponse<'a> {
     },
 }
 
+/// Appends what precedes the encoding of `update` in an [`ExecutorResponse::Update`].
+#[inline]
+pub fn append_update_header(output: &mut Vec<u8>, channel: ChannelId) {
+    const UPDATE_VARIANT: u8 = 3;
+    output.push(UPDATE_VARIANT);
+    write_varint(output, channel.into());
+}
+
 /// The encoding of an [`ExecutorResponse::Message`], for any number of channels.
 #[derive(Default)]
 pub struct MessageEncoding(Vec<u8>);
@@ -320,6 +324,9 @@ pub struct Opened {
     pub writer: Option<SlotGrant>,
     pub standby: Option<StandbyAddress>,
     pub slot_generations: crate::SlotGenerations,
+    /// Encodings of the consecutive [`crate::UpdateEntry`] that follow the subscription's position.
+    /// They end at `snapshot` if the executor still has them all.
+    pub missed_updates: Bytes,
     /// Empty for an observer's token.
     pub presence: Presence,
 }

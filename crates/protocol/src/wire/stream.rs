@@ -70,6 +70,11 @@ pub enum StreamRecord<'a> {
         #[serde(with = "serde_bytes")]
         encoding: &'a [u8],
     },
+    /// Whether the standby keeps the member's recent updates, for subscribers that fail over.
+    KeepUpdates {
+        member: MemberIndex,
+        is_enabled: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -117,13 +117,13 @@ impl RawChannel {
         };
         let writer =
             slot.map(|slot| SlotClaim { slot, holder_id: rand::random(), attempt: 1, rank: None });
-        let is_subscribed = slot.is_none();
+        let subscription = slot.is_none().then(Default::default);
         let open = Open {
             channel: 0,
             assignment,
             token: token.sign(&key),
             writer,
-            is_subscribed,
+            subscription,
             replays: false,
         };
         let mut channel = Self::new(system.open_frames(executor).await?);

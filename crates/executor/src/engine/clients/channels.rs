@@ -3,15 +3,12 @@
 //! A delegation lists a channel exactly while its connection has it. Every message that reveals
 //! a delegation's state leaves through [`Channels::send_through_gate`].
 
-use std::borrow::Cow;
-
 use leasehold_protocol::wire::{
     CloseReason, ExecutorResponse, MAX_AWAITED_GROUPS, MessageEncoding, OpenStream, StreamRecord,
     append_value, get_update_cost,
 };
 use leasehold_protocol::{
-    AdditionEntry, ChainId, Error, GroupId, GroupInfo, Height, LogEntry, Origin, PrincipalId,
-    PublicKey, Time, TransactionEntry,
+    ChainId, Error, GroupId, GroupInfo, Height, LogEntry, PrincipalId, PublicKey, Time,
 };
 
 use super::connection::{
@@ -37,6 +34,7 @@ pub(in crate::engine) struct Channels {
     pub presence: PresenceMonitor,
     /// A reused buffer.
     pub(super) message_encoding: MessageEncoding,
+    pub(super) update_buffers: super::updates::UpdateBuffers,
     /// One per group whose primary this executor is.
     pub gates: Gates,
     /// The `OpenStream` requests of the last turn.
@@ -55,6 +53,7 @@ impl Channels {
             tokens: Tokens::new(chain_id),
             presence: PresenceMonitor::default(),
             message_encoding: MessageEncoding::default(),
+            update_buffers: Default::default(),
             gates: Gates::new(),
             stream_requests: Vec::new(),
             silence_reports: Vec::new(),
@@ -105,13 +104,9 @@ impl Channels {
         delegation: &mut Delegation,
         address: ChannelAddress,
         channel: Channel,
-        is_subscribed: bool,
     ) {
         self.connections[address.connection].insert_channel(address.channel, channel);
         delegation.channels.push(address);
-        if is_subscribed {
-            delegation.subscribers.push(address);
-        }
     }
 
     /// Sends a message on an open channel. `close_slow_consumers` must follow.
@@ -276,32 +271,6 @@ impl Channels {
         self.silence_reports.push((group, None));
     }
 
-    /// Returns the work in bytes.
-    pub fn publish_update(
-        &mut self,
-        delegation: &Delegation,
-        entry: &TransactionEntry<'_>,
-    ) -> usize {
-        let &TransactionEntry { sequence, origin, writes, .. } = entry;
-        let priority = select_priority(delegation, matches!(origin, Origin::Timer { .. }));
-        self.prefetch_receivers(&delegation.subscribers, writes.len());
-        let mut work_bytes = 0;
-        for &address in &delegation.subscribers {
-            if !self.admit_update(address, writes, &mut work_bytes) {
-                continue;
-            }
-            let (channel, writes) =
-                (address.channel, &*self.filter_writes(delegation, address, writes));
-            self.send_as_kind(
-                self.connections.get_channel(address).gate,
-                address,
-                &ExecutorResponse::Update { channel, sequence, origin, writes },
-                MessageKind::Update { cost: get_update_cost(writes), priority },
-            );
-        }
-        work_bytes
-    }
-
     #[inline(always)]
     pub(super) fn prefetch_receivers(&self, addresses: &[ChannelAddress], byte_count: usize) {
         let addresses = addresses.iter().take(MAX_PREFETCHED_SUBSCRIBERS);
@@ -328,43 +297,6 @@ impl Channels {
             self.overflowing.push(address.connection);
         }
         is_admitted
-    }
-
-    pub fn publish_addition(
-        &mut self,
-        delegations: &mut Delegations,
-        index: DelegationIndex,
-        entry: &AdditionEntry<'_>,
-    ) {
-        let delegation @ Delegation { subscribers, machine, .. } = &delegations[index];
-        let (sequence, &AdditionEntry { id, writes, .. }) = (machine.get_sequence(), entry);
-        let mut work_bytes = 0;
-        for &address @ ChannelAddress { channel, .. } in subscribers {
-            if !self.admit_update(address, writes, &mut work_bytes) {
-                continue;
-            }
-            let writes = &*self.filter_writes(delegation, address, writes);
-            self.send_message(
-                address,
-                &ExecutorResponse::Addition { channel, sequence, id, writes },
-            );
-        }
-        self.close_slow_consumers(delegations);
-    }
-
-    /// Returns the part of `writes` that the channel's token may read.
-    #[inline]
-    fn filter_writes<'a>(
-        &self,
-        delegation: &Delegation,
-        address: ChannelAddress,
-        writes: &'a [u8],
-    ) -> Cow<'a, [u8]> {
-        let filter = self.connections.get_channel(address).authorization.get_read_filter();
-        filter.map_or(writes.into(), |filter| {
-            let filtered = filter.filter_writes(delegation.machine.get_keys(), writes);
-            filtered.expect("an applied write set is valid").into()
-        })
     }
 
     pub fn announce_watermark(&mut self, delegations: &mut Delegations, index: DelegationIndex) {

@@ -8,7 +8,7 @@ use leasehold_machine::SlotPosition;
 use leasehold_protocol::Error;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::{
-    ChannelId, CloseReason, ExecutorResponse, MIN_REPORTED_IDLE_TIME, append_value, get_update_cost,
+    ChannelId, CloseReason, ExecutorResponse, MIN_REPORTED_IDLE_TIME, append_value,
 };
 use leasehold_protocol::{GroupId, Time, WRITER_SILENCE_TIMEOUT};
 
@@ -44,6 +44,8 @@ pub(in crate::engine) struct Channel {
     pub deferred_read_count: u8,
     /// The `last_number` of its `AnnounceReplay`, or 0.
     pub last_replayed_number: u64,
+    /// That of its subscription, or 0.
+    pub update_interval_ms: u16,
 }
 
 /// What the output path must know about an encoded message of a channel.
@@ -78,9 +80,6 @@ impl MessageKind {
     #[inline(always)]
     pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
         match message {
-            ExecutorResponse::Update { writes, .. } | ExecutorResponse::Addition { writes, .. } => {
-                Self::Update { cost: get_update_cost(writes), priority: Priority::Response }
-            }
             ExecutorResponse::Snapshot { .. } => Self::Snapshot,
             ExecutorResponse::Committed { .. } => Self::Watermark,
             ExecutorResponse::Standby { .. }
@@ -156,6 +155,8 @@ pub(in crate::engine) struct OutputTiming {
     pub output_time: Time,
     /// The output has a `Committed` for which the connection is in no queue.
     pub has_delayed_output: bool,
+    /// The earliest `Priority::Deadline` of the output.
+    pub output_deadline: Option<Time>,
     pub is_in_response_queue: bool,
     pub is_in_notice_queue: bool,
     pub is_in_tick_queue: bool,

@@ -1,6 +1,7 @@
 //! The table of client connections, and the queues that say which to serve next.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -41,6 +42,16 @@ pub(in crate::engine) enum Priority {
     BeforeTick,
     /// With many connections, it waits until the core has time, and the next tick may join it.
     Tick,
+    /// It accompanies other output, or else is a `Tick` from this time on.
+    Deadline(Time),
+}
+
+impl Priority {
+    /// No audience may delay the acknowledgements of writers.
+    #[inline(always)]
+    pub fn demote_for_observer(self, is_observer: bool) -> Self {
+        if is_observer && self == Self::Response { Self::Tick } else { self }
+    }
 }
 
 impl From<MessageKind> for Priority {
@@ -65,6 +76,8 @@ pub(in crate::engine) struct Connections {
     notice_queue: VecDeque<ConnectionId>,
     tick_queue: VecDeque<ConnectionId>,
     backlog_queue: VecDeque<ConnectionId>,
+    /// An entry counts only if it equals its connection's `output_deadline`.
+    deadlines: BinaryHeap<Reverse<(Time, ConnectionId)>>,
     /// Connections with deferred opens.
     deferring_queue: VecDeque<ConnectionId>,
     last_serial: u32,
@@ -85,6 +98,11 @@ impl Connections {
 
     pub fn remove(&mut self, id: ConnectionId) {
         self.table.remove(id);
+    }
+
+    /// Whether a write for each connection takes too little time to delay others.
+    pub fn is_eager(&self) -> bool {
+        self.table.len() <= MAX_EAGER_CONNECTIONS
     }
 
     pub fn len(&self) -> usize {
@@ -133,7 +151,7 @@ impl Connections {
 
     #[inline(always)]
     pub fn queue_output(&mut self, id: ConnectionId, priority: Priority) {
-        let is_eager = self.table.len() <= MAX_EAGER_CONNECTIONS;
+        let is_eager = self.is_eager();
         let timing = &mut self.table[id].timing;
         let (is_queued, queue) = match priority {
             Priority::Tick if !is_eager => (&mut timing.is_in_tick_queue, &mut self.tick_queue),
@@ -141,6 +159,13 @@ impl Connections {
                 (&mut timing.is_in_response_queue, &mut self.response_queue)
             }
             Priority::BeforeTick if !is_eager => return,
+            Priority::Deadline(deadline) => {
+                if timing.output_deadline.is_none_or(|earliest| deadline < earliest) {
+                    timing.output_deadline = Some(deadline);
+                    self.deadlines.push(Reverse((deadline, id)));
+                }
+                return;
+            }
             Priority::Watermark if !is_eager => {
                 timing.has_delayed_output = true;
                 self.heartbeat_scan_at =
@@ -272,7 +297,7 @@ impl Connections {
         let timing = &mut connection.timing;
         (timing.output_time, timing.has_delayed_output) = (now, false);
         (timing.is_in_response_queue, timing.is_in_notice_queue) = (false, false);
-        timing.is_in_tick_queue = false;
+        (timing.is_in_tick_queue, timing.output_deadline) = (false, None);
         self.queue_backlog(id);
     }
 
@@ -283,8 +308,21 @@ impl Connections {
     }
 
     /// Queues the connections whose heartbeat or delayed output is due.
-    pub fn schedule_heartbeats(&mut self, now: Time) {
-        if now < self.get_heartbeat_deadline() {
+    pub fn schedule_output(&mut self, now: Time) {
+        while let Some(&Reverse((deadline, id))) = self.deadlines.peek() {
+            let is_current = self
+                .table
+                .get(id)
+                .is_some_and(|entry| entry.timing.output_deadline == Some(deadline));
+            if is_current && deadline > now {
+                break;
+            }
+            self.deadlines.pop();
+            if is_current {
+                self.queue_output(id, Priority::Tick);
+            }
+        }
+        if now < self.heartbeat_scan_at {
             return;
         }
         let max_age = HEARTBEAT_INTERVAL - HEARTBEAT_SCAN_PERIOD;
@@ -303,8 +341,9 @@ impl Connections {
         self.heartbeat_scan_at = next_due.max(now + HEARTBEAT_SCAN_PERIOD);
     }
 
-    pub fn get_heartbeat_deadline(&self) -> Time {
-        if self.table.is_empty() { Time::MAX } else { self.heartbeat_scan_at }
+    pub fn get_output_deadline(&self) -> Time {
+        let deadline = self.deadlines.peek().map_or(Time::MAX, |&Reverse((deadline, _))| deadline);
+        if self.table.is_empty() { Time::MAX } else { self.heartbeat_scan_at.min(deadline) }
     }
 }
 

@@ -26,7 +26,6 @@ impl Channels {
         is_from_tick: bool,
     ) -> usize {
         let priority = select_priority(delegation, is_from_tick);
-        let kind = MessageKind::Update { cost: get_update_cost(payload), priority };
         self.prefetch_receivers(&delegation.channels, payload.len());
         let mut encoding = std::mem::take(&mut self.message_encoding);
         encoding.set_message(writer, payload);
@@ -37,7 +36,9 @@ impl Channels {
                 Some(position) => recipients.slots >> delegation.get_slot_index(position) & 1 == 1,
                 None => recipients.has_observers && !channel.authorization.is_player(),
             };
-            let gate = channel.gate;
+            let (gate, priority) =
+                (channel.gate, priority.demote_for_observer(channel.slot.is_none()));
+            let kind = MessageKind::Update { cost: get_update_cost(payload), priority };
             if is_recipient && self.admit_update(address, payload, &mut work_bytes) {
                 let append = |output: &mut _| encoding.append_for_channel(address.channel, output);
                 self.send_encoding(gate, address, kind, append);

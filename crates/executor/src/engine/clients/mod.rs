@@ -13,3 +13,4 @@ pub(super) mod rate_limit;
 mod replays;
 pub(super) mod stream_buffer;
 pub(super) mod tokens;
+pub(super) mod updates;

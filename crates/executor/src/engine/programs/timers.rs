@@ -210,7 +210,7 @@ impl Programs {
         let Applied { entry, write_count } =
             writer.apply_transaction(transition, source, &self.get_submission(number), *now)?;
         channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
-        channels.publish_update(writer.delegation, &entry);
+        channels.publish_update(writer.delegation, LogEntry::Transaction(entry), *now);
         self.publish_messages(channels, writer.delegation, matches!(source, Writer::Timer));
         counters.applied_transactions += 1;
         counters.applied_updates += write_count as u64;

@@ -86,7 +86,8 @@ impl Turn<'_> {
             self.counters.applied_transactions += 1;
             self.counters.applied_updates += write_count as u64;
             self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
-            *work_bytes += self.channels.publish_update(writer.delegation, &entry);
+            *work_bytes +=
+                self.channels.publish_update(writer.delegation, LogEntry::Transaction(entry), now);
             *work_bytes += programs.publish_messages(self.channels, writer.delegation, false);
             Ok(entry.sequence)
         });

@@ -14,6 +14,7 @@ use crate::engine::clients::authorization::{Authorization, RULE_KEY_BYTES};
 use crate::engine::clients::channel_output::Window;
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::connection::{Channel, ChannelAddress, ConnectionId};
+use crate::engine::clients::updates::encode_missed_updates;
 use crate::engine::ledger::loader::Loader;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
@@ -229,7 +230,7 @@ impl Opening<'_> {
         index: DelegationIndex,
         authorization: Authorization,
     ) -> Result<(), Error> {
-        let &Open { channel: id, writer: claim, is_subscribed, .. } = &*self.open;
+        let &Open { channel: id, writer: claim, subscription, .. } = &*self.open;
         if let Some(claim) = &claim
             && !self.poll_fence(index, claim)?
         {
@@ -255,6 +256,8 @@ impl Opening<'_> {
         let address = ChannelAddress { connection: self.connection, channel: id };
         let gate = delegation.get_gate();
         let snapshot = authorization.filter_snapshot(delegation.machine.take_snapshot());
+        let missed_updates = (subscription.and_then(|subscription| subscription.position))
+            .map(|position| encode_missed_updates(delegation, &authorization, position));
         let channel = Channel {
             delegation: index,
             slot,
@@ -263,12 +266,18 @@ impl Opening<'_> {
             gate,
             deferred_read_count: 0,
             last_replayed_number: 0,
+            update_interval_ms: subscription
+                .map_or(0, |subscription| subscription.update_interval_ms),
         };
-        self.channels.bind_channel(delegation, address, channel, is_subscribed);
+        self.channels.bind_channel(delegation, address, channel);
+        if subscription.is_some() {
+            self.channels.add_subscriber(delegation, address);
+        }
         let opened = Box::new(Opened {
             snapshot,
             watermark: delegation.committed.get_watermark(slot),
             writer,
+            missed_updates: missed_updates.unwrap_or_default().into(),
             slot_generations: delegation.terms.slot_generations.clone(),
             standby: gate.and_then(|gate| self.channels.gates[gate.into()].standby.clone()),
             presence: if may_see_presence { delegation.presence.state } else { Default::default() },

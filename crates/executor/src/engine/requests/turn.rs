@@ -95,6 +95,12 @@ impl Turn<'_> {
                 {
                     break;
                 }
+                // Thousands of spectators may arrive at once, and each costs a signature and a snapshot.
+                Ok((ExecutorRequest::Open(open), _))
+                    if open.writer.is_none() && self.must_defer_observer() =>
+                {
+                    break;
+                }
                 Ok((request, rest)) => {
                     work_bytes += requests.len() - rest.len();
                     requests = self.handle_request(request, rest, &mut work_bytes);
@@ -108,6 +114,12 @@ impl Turn<'_> {
         let connection = &mut self.channels.connections[self.connection];
         connection.read_work_bytes = if self.is_backlog { 0 } else { work_bytes };
         if connection.is_disconnecting { &[] } else { requests }
+    }
+
+    /// A connection that has other channels would delay their requests too.
+    fn must_defer_observer(&self) -> bool {
+        let connections = &self.channels.connections;
+        !self.is_backlog && !connections.is_eager() && !connections[self.connection].has_channels()
     }
 
     /// As `must_defer_call`, for a transaction whose updates take long.
@@ -254,9 +266,11 @@ impl Turn<'_> {
                 };
             (run_length, update_count) = (run_length + 1, update_count + write_count as u64);
             self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
-            if !writer.delegation.subscribers.is_empty() {
-                *work_bytes += self.channels.publish_update(writer.delegation, &entry);
-            }
+            *work_bytes += self.channels.publish_update(
+                writer.delegation,
+                LogEntry::Transaction(entry),
+                self.now,
+            );
             match ExecutorRequest::decode_apply(rest) {
                 Some((
                     ExecutorRequest::Apply {

@@ -17,6 +17,7 @@ use crate::engine::requests::lookahead::{BATCH_LENGTH, prefetch_written_buffers}
 use crate::engine::state::delegation::MemberState;
 use crate::engine::state::prefetch::prefetch_written_pages;
 use crate::engine::state::timer::Timer;
+use crate::engine::state::update_log::UpdateLog;
 
 /// Above any member's state, and any write set: a transfer of 6 bytes becomes two patches.
 const MAX_RECORD_BYTES: usize = 4 * 1024 * 1024;
@@ -33,7 +34,10 @@ pub(in crate::engine) struct ReplicaMember {
 }
 
 impl ReplicaMember {
-    pub fn new(state: MemberState, modules: &mut Modules, now: Time) -> Self {
+    pub fn new(mut state: MemberState, modules: &mut Modules, now: Time) -> Self {
+        if state.has_update_log && state.update_log.is_none() {
+            state.update_log = Some(UpdateLog::new(&state.machine));
+        }
         let timer = state.timer.map(|position| Timer::from_position(position, now));
         let modules = modules.acquire_programs(state.owner, state.programs);
         Self { state, timer, modules }
@@ -58,6 +62,8 @@ pub(in crate::engine) struct Replica {
     /// The start of a record whose rest has not arrived.
     partial_record: Vec<u8>,
     transition: Transition,
+    /// A reused buffer.
+    delta: Vec<u8>,
     pub pending_modules: PendingModules,
 }
 
@@ -73,6 +79,7 @@ impl Replica {
             has_marker: false,
             partial_record: Vec::new(),
             transition: Transition::default(),
+            delta: Vec::new(),
             pending_modules: PendingModules::default(),
         }
     }
@@ -150,6 +157,9 @@ impl Replica {
         match *record {
             StreamRecord::Entry { member, ref entry } => {
                 let member = find_member(&mut self.members, member)?;
+                if let Some(log) = &mut member.state.update_log {
+                    log.append_replayed(&member.state.machine, entry, &mut self.delta)?;
+                }
                 self.value_bytes -= member.get_value_bytes();
                 let result = member.state.machine.replay_entry(&mut self.transition, entry);
                 self.value_bytes += member.get_value_bytes();
@@ -172,6 +182,10 @@ impl Replica {
                     .iter()
                     .flatten()
                     .for_each(|module| self.pending_modules.add_module(module));
+            }
+            StreamRecord::KeepUpdates { member, is_enabled } => {
+                let state = &mut find_member(&mut self.members, member)?.state;
+                state.update_log = is_enabled.then(|| UpdateLog::new(&state.machine));
             }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
             StreamRecord::Heartbeat(heartbeat) => self.heartbeat = heartbeat,

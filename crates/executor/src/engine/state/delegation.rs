@@ -18,6 +18,7 @@ use super::ids::{ChannelAddress, GateIndex, GateMember};
 use super::prefetch::prefetch_record_pages;
 use super::presence::SlotPresence;
 use super::timer::{LedgerClock, Timer};
+use super::update_log::UpdateLog;
 use crate::engine::programs::CodeKey;
 
 /// The cost of a snapshot without records, in bytes of other work.
@@ -37,6 +38,10 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     /// The standby compiles them ahead of a promotion.
     pub programs: ProgramKeys,
     pub timer: Option<TimerPosition>,
+    /// A standby that gets a copy starts an empty log.
+    pub has_update_log: bool,
+    #[serde(skip)]
+    pub update_log: Option<Box<UpdateLog>>,
 }
 
 /// The fields that every transaction uses come first, and only they are prefetched.
@@ -48,6 +53,8 @@ pub(in crate::engine) struct Delegation {
     pub recent_work: u64,
     /// `None` unless the delegation asked for a standby.
     pub gate_member: Option<GateMember>,
+    /// Present while it has subscribers, and for a while after that.
+    pub update_log: Option<Box<UpdateLog>>,
     /// A subset of `channels`.
     pub subscribers: Vec<ChannelAddress>,
     pub committed: CommittedState,
@@ -99,6 +106,7 @@ impl Delegation {
             changes: ChangeMeter { snapshot_bytes: value_bytes, ..ChangeMeter::default() },
             recent_work: 0,
             gate_member: None,
+            update_log: None,
             subscribers: Vec::new(),
             channels: SmallVec::new(),
             assignment,
@@ -128,6 +136,8 @@ impl Delegation {
             assignment: self.assignment,
             owner: self.owner,
             programs: self.list_programs(),
+            has_update_log: self.update_log.is_some(),
+            update_log: None,
             timer: self.timer.map(|timer| timer.to_position(now)),
         }
     }
@@ -135,7 +145,17 @@ impl Delegation {
     pub fn into_member_state(mut self, now: Time) -> MemberState {
         let MemberState { assignment, owner, programs, timer, .. } = self.to_member_state(now);
         self.machine.resume_applying();
-        MemberState { machine: self.machine, assignment, owner, programs, timer }
+        let (has_update_log, update_log) =
+            (self.update_log.is_some(), self.update_log.map(|log| log.with_base(None)));
+        MemberState {
+            machine: self.machine,
+            assignment,
+            owner,
+            programs,
+            timer,
+            has_update_log,
+            update_log,
+        }
     }
 
     pub fn list_programs(&self) -> ProgramKeys {

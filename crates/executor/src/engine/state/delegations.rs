@@ -145,6 +145,7 @@ impl Delegations {
         let index = self.insert(Delegation {
             former_writer_contact: now,
             is_promoted: true,
+            update_log: state.update_log.map(|log| log.with_base(Some(&state.machine))),
             start_time: now,
             ..Delegation::new(
                 state.machine,

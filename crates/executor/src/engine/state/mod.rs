@@ -9,3 +9,4 @@ pub(super) mod prefetch;
 pub(super) mod presence;
 pub(super) mod schedule;
 pub(super) mod timer;
+pub(super) mod update_log;

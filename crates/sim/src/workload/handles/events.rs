@@ -32,7 +32,7 @@ impl Handle {
     }
 
     /// A state that replaces a subscriber's has no update that it missed, unless it was just told so.
-    fn replace_state(&mut self, state: &State, has_announced_gap: bool) {
+    fn replace_state(&mut self, state: &State, has_announced_gap: bool, is_open: bool) {
         if let Some(copy) = &self.state {
             let has_gap = copy.sequence < state.sequence
                 || copy.key_table.get_addition_count() < state.key_table.get_addition_count();
@@ -41,6 +41,14 @@ impl Handle {
                 "subscription: the state skips from sequence {} to {} without `UpdatesDropped`",
                 copy.sequence,
                 state.sequence
+            );
+            let is_continued =
+                !has_gap && (copy.delegation, copy.sequence) == (state.delegation, state.sequence);
+            assert!(
+                !is_continued
+                    || !is_open
+                    || (&copy.keys, &copy.values) == (&state.keys, &state.values),
+                "subscription: the updates do not add up to the state of an open"
             );
         }
         self.state = self.is_subscribed.then(|| state.clone());
@@ -105,7 +113,7 @@ impl Workload {
                 if handle.is_writer {
                     context.checker.record_writer(self.process, id, state.delegation);
                 }
-                handle.replace_state(&state, has_announced_gap);
+                handle.replace_state(&state, has_announced_gap, true);
                 handle.has_opened = true;
                 "client.opened"
             }
@@ -144,7 +152,7 @@ impl Workload {
             Event::RolledBack { first, last, rollback } => {
                 let lost = handle.resolve_transactions(context, first..=last, false);
                 handle.check_rollback(context, &rollback, &lost);
-                handle.replace_state(&rollback.state, has_announced_gap);
+                handle.replace_state(&rollback.state, has_announced_gap, false);
                 if rollback.state.delegation == rollback.delegation {
                     "client.rolled_back"
                 } else {

@@ -112,6 +112,7 @@ impl Workload {
             replays,
             replay_timeout: Duration::from_secs(if context.rng.random() { 2 } else { 60 }),
             buffer_bytes: if context.rng.random_ratio(1, 4) { 600 } else { 1 << 20 },
+            update_interval: Duration::from_millis(draw_element(&mut context.rng, &[0, 0, 100])),
             max_queue_delay: context.rng.random_ratio(1, 5).then_some(Duration::from_millis(300)),
             ..HandleOptions::default()
         };
