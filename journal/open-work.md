@@ -26,15 +26,9 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A transfer, a backup or a scrub keeps one version of the store, and fjall then keeps every later file too. So the disk grows at the store's write rate for as long as one lasts.
 - An empty voter loads the genesis import before it fetches a state, since the handshake needs its hash.
 - Snapshots and backups of the format versions 1 and 2 are migrated in memory.
-- A read of the store blocks a thread of the client runtime.
-
-These steps remain, with files relative to `crates/`:
-
-7. **Prefetching** (`ledger/src/validator.rs`, `ledger-core/src/preview.rs`, `execute/cleanup.rs`): `DiskStore` lacks `prefetch_keys` and a cache of entries. A lock looks each key up twice, and an absent key three times.
-   The work meter counts processor time, and so no wait for the disk: bound the cold keys per block in `ledger-core/src/builder`. A leader that waits 3 s for its store must hand over. Keep the locks in memory.
-9. **Limits** (`copy_quotas.rs`, `retention.rs`, `usage.rs`): the quotas assume that sets live 44 blocks. `visit_replaced_pages` counts nothing for a durable store, although a listing then retains up to 300 sets and old files.
-   Count disk and memory apart, under a new rule.
-11. Measure 500 million records, cold.
+- A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.
+- A slow store on a follower throttles no transaction, so its change sets can outgrow their quota. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
+- 500 million records have not been measured.
 
 ## Leads
 

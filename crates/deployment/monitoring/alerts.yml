@@ -50,18 +50,24 @@ groups:
             sum without (kind) (leasehold_ledger_state_bytes)
             / ignoring (kind) leasehold_ledger_state_limit_bytes
           ) > 0.8
+          or max by (job) (
+            leasehold_ledger_state_memory_bytes / leasehold_ledger_state_memory_limit_bytes
+          ) > 0.8
         labels: { severity: critical }
         annotations:
-          summary: The state is above 80% of its limit, at which every principal's growth is refused.
+          summary: The state is above 80% of a limit, at which every principal's growth is refused.
 
       - alert: LeaseholdQuotaNearlyFull
         expr: >-
           max by (job, principal) (
             leasehold_ledger_principal_state_bytes / leasehold_ledger_principal_quota_bytes
           ) > 0.8
+          or max by (job, principal) (
+            leasehold_ledger_principal_memory_bytes / leasehold_ledger_principal_memory_quota_bytes
+          ) > 0.8
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.principal }} uses over 80% of its quota, at which its growth is refused."
+          summary: "{{ $labels.principal }} uses over 80% of a quota, at which its growth is refused."
 
       - alert: LeaseholdUpgradeUnfinished
         expr: >-

@@ -49,6 +49,12 @@ tests:
       - { series: 'leasehold_ledger_state_limit_bytes{job="faulty", instance="a"}', values: 100x120 }
       - { series: 'leasehold_ledger_principal_state_bytes{job="faulty", instance="a", principal="shop"}', values: 45x120 }
       - { series: 'leasehold_ledger_principal_quota_bytes{job="faulty", instance="a", principal="shop"}', values: 50x120 }
+      - { series: 'leasehold_ledger_state_memory_bytes{job="healthy", instance="a"}', values: 5x120 }
+      - { series: 'leasehold_ledger_state_memory_limit_bytes{job="healthy", instance="a"}', values: 10x120 }
+      - { series: 'leasehold_ledger_state_memory_bytes{job="memory", instance="a"}', values: 9x120 }
+      - { series: 'leasehold_ledger_state_memory_limit_bytes{job="memory", instance="a"}', values: 10x120 }
+      - { series: 'leasehold_ledger_principal_memory_bytes{job="memory", instance="a", principal="shop"}', values: 9x120 }
+      - { series: 'leasehold_ledger_principal_memory_quota_bytes{job="memory", instance="a", principal="shop"}', values: 10x120 }
       - { series: 'leasehold_ledger_diverged{job="healthy", node="ledger-1"}', values: 0x120 }
       - { series: 'leasehold_ledger_diverged{job="faulty", node="repaired"}', values: 0x120 }
       - { series: 'leasehold_ledger_diverged{job="faulty", node="since-its-start"}', values: 1x120 }
@@ -73,6 +79,8 @@ tests:
           - { labels: '{alertname="LeaseholdBudgetUseHigh", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdStateNearlyFull", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="faulty"}', value: 1 }
+          - { labels: '{alertname="LeaseholdStateNearlyFull", job="memory"}', value: 1 }
+          - { labels: '{alertname="LeaseholdQuotaNearlyFull", job="memory"}', value: 1 }
           - { labels: '{alertname="LeaseholdDelegationsReverted", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdRegionSaturated", job="faulty"}', value: 1 }
           - { labels: '{alertname="LeaseholdProgramFailed", job="faulty"}', value: 1 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{Entry, Term};
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{ReadSet, State};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
@@ -20,6 +20,7 @@ use leasehold_protocol::{
 
 use crate::builder::{Allotment, Builder, CpuClock, OPEN_DURATION, OpenBlock, Outcome};
 use crate::execution_timer::ExecutionTimer;
+use crate::prefetch::{Announcement, Ticket, create_prefetches};
 use crate::{BlockRecord, Class, Command, Output, PerClass, Requester, View};
 
 /// After a commit, the least time for the executors to report their demand.
@@ -75,6 +76,7 @@ pub(crate) struct Leader {
     /// The open block may be able to take a queued commit.
     has_new_commits: bool,
     execution_timer: ExecutionTimer,
+    announcement: Announcement,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
     /// Players' reports, which wait for the lease's next demand to name the executor's connection.
@@ -92,6 +94,7 @@ impl Leader {
             seal_time,
             has_new_commits: false,
             execution_timer: ExecutionTimer::default(),
+            announcement: Announcement::default(),
             waiters: BTreeMap::new(),
             unreachable_reports: BTreeMap::new(),
         }
@@ -127,13 +130,28 @@ impl Leader {
             Command::Submit { requester, principal, transaction } => {
                 let waiter = Waiter { requester, needs_receipt: true };
                 if self.add_waiter(transaction.id, waiter, outputs) {
-                    let refused =
-                        self.builder.enqueue_transaction(now, state, principal, transaction);
+                    let (id, reads) = (transaction.id, state.list_reads([&transaction]));
+                    let ticket = Ticket::default();
+                    let prefetches = ticket.create_prefetches(&reads);
+                    let refused = self.builder.enqueue_transaction(
+                        now,
+                        state,
+                        principal,
+                        transaction,
+                        ticket,
+                    );
+                    if refused.iter().all(|(refused_id, _)| *refused_id != id) {
+                        outputs.extend(prefetches);
+                        self.announce_reads(&reads, outputs);
+                    }
                     self.release_outcomes(refused, outputs);
                 }
             }
             Command::Commit { requester, lease, transaction, is_renewal, .. } => {
-                let id = transaction.id;
+                // A commit does not wait for its prefetches.
+                let (id, reads) = (transaction.id, state.list_reads([&transaction]));
+                outputs.extend(create_prefetches(&reads, None));
+                self.announce_reads(&reads, outputs);
                 self.has_new_commits = true;
                 if self.add_waiter(id, Waiter { requester, needs_receipt: false }, outputs)
                     && let Err(error) = self.builder.enqueue_commit(lease, transaction, is_renewal)
@@ -157,6 +175,13 @@ impl Leader {
         }
     }
 
+    fn announce_reads(&mut self, reads: &ReadSet, outputs: &mut VecDeque<Output>) {
+        self.announcement.add_reads(reads);
+        if self.announcement.is_large() && !matches!(self.phase, Phase::Proposed { .. }) {
+            outputs.extend(self.announcement.take_output());
+        }
+    }
+
     /// Takes one step, if the deadline has passed. `state` is the published state.
     pub fn handle_timeout(
         &mut self,
@@ -167,6 +192,7 @@ impl Leader {
     ) -> Option<Step> {
         self.get_deadline().filter(|deadline| *deadline <= now)?;
         self.execution_timer.finish_step(now);
+        outputs.extend(self.announcement.take_output());
         let step;
         (step, self.phase) = match mem::replace(&mut self.phase, Phase::Idle(now)) {
             Phase::Idle(_) => {
@@ -224,6 +250,7 @@ impl Leader {
             let outcomes = mem::take(outcomes);
             self.phase = Phase::Idle(now);
             self.release_outcomes(outcomes, outputs);
+            self.announce_reads(&ReadSet::default(), outputs);
         }
     }
 

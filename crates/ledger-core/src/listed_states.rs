@@ -1,7 +1,7 @@
 //! The states on which listings continue, so that all pages of one have the same height.
 //!
 //! A node cannot know that a listing has ended: another node may serve its last page, or its client
-//! may stop early. So it bounds the memory that these states take beyond the retained blocks.
+//! may stop early. So it bounds the memory and the files that these states keep beyond the retained blocks.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -69,12 +69,15 @@ impl ListedStates {
             (is_in_use, last_use + last_use.count_since(start), start)
         }));
         ranking.sort_unstable();
+        let mut set_bytes = entries.measure_retained_sets(latest);
         for (is_in_use, _, start) in ranking {
             if !is_in_use
                 || entries.by_height.len() > MAX_STATES
-                || entries.total_bytes > latest.get_max_retained_bytes()
+                || entries.total_bytes + set_bytes > latest.get_max_retained_bytes()
+                || latest.retains_too_many_files(&entries.by_height[&start].state)
             {
                 entries.remove_entry(start);
+                set_bytes = entries.measure_retained_sets(latest);
             }
         }
     }
@@ -85,6 +88,11 @@ impl ListedStates {
 }
 
 impl Entries {
+    fn measure_retained_sets(&self, latest: &State) -> u64 {
+        let entries = self.by_height.range(..self.oldest_height);
+        latest.measure_retained_sets(entries.map(|(_, entry)| &entry.state))
+    }
+
     fn add_retained_bytes(&mut self, dropped: &State, successor: &State) {
         let range = ..successor.get_height();
         let (heights, states): (Vec<Height>, Vec<&State>) =

@@ -11,7 +11,7 @@ use leasehold_protocol::{
     DelegationNumber, Demand, Error, LeaseId, NodeIndex, PrincipalId, SignedTransaction,
 };
 
-use crate::{BlockRecord, View};
+use crate::{BlockRecord, Prefetch, View};
 
 /// Chosen by the driver, below 2^63, and not reused within a process.
 pub type ConnectionId = u64;
@@ -98,6 +98,7 @@ pub enum Output {
     },
     /// Pass the data to `Consensus::send_preview`.
     Preview(Bytes),
+    Prefetch(Prefetch),
     Propose {
         term: Term,
         data: Bytes,

@@ -4,18 +4,23 @@
 //! add itself to the commit lag twice, on the leader and then on the followers. A preview is only a
 //! hint: `State::continue_block` discards one that is not the start of the logged block.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
-use leasehold_ledger_state::{BlockPrefix, State};
+use leasehold_ledger_state::{BlockPrefix, ReadSet, State};
 use leasehold_protocol::StateHash;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use serde::{Deserialize, Serialize};
 
-/// The transactions from `first_index` on of the block that the leader is building.
+use crate::Output;
+use crate::prefetch::create_prefetches;
+
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Preview {
-    pub parent_hash: StateHash,
-    pub first_index: u32,
-    pub transactions: Vec<Bytes>,
+pub(crate) enum Preview {
+    /// Those from `first_index` on of the block that the leader is building.
+    Transactions { parent_hash: StateHash, first_index: u32, transactions: Vec<Bytes> },
+    /// Those of transactions that the leader has queued.
+    Reads(ReadSet),
 }
 
 impl Preview {
@@ -24,18 +29,36 @@ impl Preview {
     }
 }
 
-/// Executes the preview in `data`, unless it continues neither `parent` nor `prefix`.
-pub(crate) fn extend_prefix(prefix: &mut Option<BlockPrefix>, parent: &State, data: &[u8]) {
-    let Ok(Preview { parent_hash, first_index, transactions }) = decode_value(data) else { return };
-    if parent_hash != parent.get_hash() {
-        return;
+/// Ignores transactions that continue neither `parent` nor `prefix`.
+pub(crate) fn handle_preview(
+    prefix: &mut Option<BlockPrefix>,
+    parent: &State,
+    data: &[u8],
+    outputs: &mut VecDeque<Output>,
+) {
+    match decode_value(data) {
+        Ok(Preview::Transactions { parent_hash, first_index, transactions })
+            if parent_hash == parent.get_hash() =>
+        {
+            extend_prefix(prefix, parent, first_index, &transactions);
+        }
+        Ok(Preview::Reads(reads)) => outputs.extend(create_prefetches(&reads, None)),
+        _ => {}
     }
+}
+
+fn extend_prefix(
+    prefix: &mut Option<BlockPrefix>,
+    parent: &State,
+    first_index: u32,
+    transactions: &[Bytes],
+) {
     if first_index == 0 {
         *prefix = parent.find_next_block_version().map(|version| parent.begin_prefix(version));
     }
     if let Some(continued) =
         prefix.as_mut().filter(|it| it.count_transactions() == first_index as usize)
-        && continued.apply_transactions(&transactions).is_err()
+        && continued.apply_transactions(transactions).is_err()
     {
         *prefix = None;
     }

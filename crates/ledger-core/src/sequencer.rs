@@ -14,7 +14,8 @@ use leasehold_protocol::{
 
 use crate::forwarding::{Forwarder, Received};
 use crate::leader::{Leader, Step, refuse_request};
-use crate::preview::extend_prefix;
+use crate::prefetch::StatePrefetcher;
+use crate::preview::handle_preview;
 use crate::unpublished::{Divergence, Unpublished};
 use crate::{BlockRecord, Command, CpuClock, Output, PeerVersions, PerClass, View};
 
@@ -56,6 +57,7 @@ pub struct Sequencer {
     won_term: Option<Term>,
     leader: Option<Leader>,
     forwarder: Forwarder,
+    prefetcher: StatePrefetcher,
     /// The commit index at an `Event::SnapshotDue`, until it is published.
     snapshot_due_index: Option<LogIndex>,
     snapshot: Option<PendingSnapshot>,
@@ -87,6 +89,7 @@ impl Sequencer {
             won_term: None,
             leader: None,
             forwarder: Forwarder::default(),
+            prefetcher: StatePrefetcher::new(),
             snapshot_due_index: None,
             snapshot: None,
             replay_duration: Duration::ZERO,
@@ -185,7 +188,8 @@ impl Sequencer {
             (_, None) => {}
             (Event::Appended(entry), _) => self.execute_entry(&entry)?,
             (Event::Preview(data), Some(unpublished)) => {
-                extend_prefix(&mut self.prefix, unpublished.get_last_state(&self.view), &data);
+                let parent = unpublished.get_last_state(&self.view);
+                handle_preview(&mut self.prefix, parent, &data, &mut self.outputs);
             }
             (Event::Committed { index }, Some(unpublished)) => unpublished.commit_index = index,
             (Event::Truncated { first_index }, Some(unpublished)) => {
@@ -222,6 +226,7 @@ impl Sequencer {
     pub fn handle_restore(&mut self, position: LogPosition, state: State) {
         (self.unpublished, self.replay_duration) = (Some(Unpublished::default()), Duration::ZERO);
         self.snapshot_height = state.get_height();
+        self.prefetcher = StatePrefetcher::new();
         self.publish(|view| view.replace_state(position, state));
     }
 
@@ -350,6 +355,7 @@ impl Sequencer {
             leader.handle_published(now, &self.view.state, &mut self.outputs);
         }
         self.forwarder.handle_commit(&self.view, &mut self.outputs);
+        self.prefetcher.handle_published(&self.view, &mut self.outputs);
         self.advance_restart_point();
     }
 
@@ -399,10 +405,12 @@ impl Sequencer {
         let rank = u32::from(self.view.node) % VOTER_COUNT as u32;
         let exceeds = |value: u64, limit: u64| value >= limit * u64::from(8 + rank) / 8;
         let (set_count, set_bytes) = self.view.state.measure_change_sets(self.snapshot_height);
+        // The leader defers transactions at that size, so a merge must be due long before.
+        let max_unmerged_bytes = self.view.state.get_copy_quotas().get_max_unmerged_bytes();
         let is_due = self.snapshot_due_index.is_some_and(|index| index <= position.index)
             || self.replay_duration >= MAX_REPLAY_DURATION * (8 + rank) / 8
             || exceeds(set_count as u64, MAX_CHANGE_SETS)
-            || exceeds(set_bytes, MAX_CHANGE_SET_BYTES);
+            || exceeds(set_bytes, MAX_CHANGE_SET_BYTES.min(max_unmerged_bytes / 8));
         if is_due
             && self.is_view_confirmed()
             && self.snapshot.is_none()

@@ -1,8 +1,9 @@
 //! How many bytes of the state one block may copy.
 //!
 //! A change copies whole records, and a node keeps the originals for as long as it
-//! retains the block. The quotas of checkpoints and transactions keep those below three quarters of
-//! `max_state_bytes`. Uncharged payments and the cleanup add at most an eighth each.
+//! retains the block, or the new values until its store has them. The quotas of checkpoints and
+//! transactions keep those below three quarters of the chain's memory limit.
+//! Uncharged payments and the cleanup add at most an eighth each.
 
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, MAX_CHECKPOINT_COPY_BYTES};
 
@@ -24,25 +25,33 @@ pub struct CopyQuotas {
     pub transaction_bytes: u64,
 }
 
+impl CopyQuotas {
+    /// Returns the size of the change sets at which clients' transactions must wait for a merge.
+    pub fn get_max_unmerged_bytes(self) -> u64 {
+        self.transaction_bytes * RETAINED_BLOCKS
+    }
+}
+
 impl State {
     pub fn get_copy_quotas(&self) -> CopyQuotas {
         let budget = self.get_parameters().budget;
         // A block may always copy as many bytes as it can carry.
         let min_bytes = u64::from(budget.get_block_writes()) * u64::from(budget.max_write_bytes);
         let compute_quota = |divisor: u64| {
-            let byte_count = self.header.max_state_bytes / divisor / RETAINED_BLOCKS;
+            let byte_count = self.get_chain_quota().memory_limit_bytes / divisor / RETAINED_BLOCKS;
             byte_count.min(MAX_CHECKPOINT_COPY_BYTES).max(min_bytes)
         };
         CopyQuotas { checkpoint_bytes: compute_quota(2), transaction_bytes: compute_quota(4) }
     }
 
     /// Lowers a block's quota of `page_count` steps, each of which can copy a page, to what
-    /// `max_state_bytes` allows.
+    /// the memory limit allows.
     pub(crate) fn limit_page_quota(&self, page_count: usize) -> usize {
         if !self.get_rules().limits_copied_pages {
             return page_count;
         }
-        let max_count = self.header.max_state_bytes / 8 / RETAINED_BLOCKS / PAGE_BYTES as u64;
+        let max_count =
+            self.get_chain_quota().memory_limit_bytes / 8 / RETAINED_BLOCKS / PAGE_BYTES as u64;
         (max_count.min(page_count as u64) as usize).max(MIN_BLOCK_PAGES)
     }
 

@@ -17,6 +17,7 @@ mod genesis;
 mod groups;
 mod import;
 mod intake;
+mod limits;
 mod lineage;
 mod listing;
 mod load;
@@ -42,7 +43,7 @@ mod watches;
 pub use changes::SettledView;
 pub use copy_quotas::CopyQuotas;
 pub use effects::{BlockEffects, IncludedTransaction, Revert};
-pub use execute::{BlockPrefix, PendingBlock, Revoke, RevokeAuthor};
+pub use execute::{BlockPrefix, PendingBlock, ReadSet, Revoke, RevokeAuthor};
 pub use import::check_import;
 pub use listing::Listing;
 pub use payload::{has_payload, validate_payload};
@@ -53,4 +54,4 @@ pub use snapshot::{
     receive_transfer,
 };
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
-pub use store::{Page, RecordStore, SharedPage, StoreChange};
+pub use store::{Page, RecordStore, SharedPage, StoreChange, count_uncached_reads};

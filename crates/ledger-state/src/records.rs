@@ -67,7 +67,7 @@ impl RecordMap {
 
 /// A value that no principal is charged for: an imported one, or one from a block of version 2.
 const TAG_VALUE: u8 = 0;
-const TAG_LOCK: u8 = 1;
+const TAG_LOCK: u8 = crate::store::LOCK_TAG;
 const TAG_CHARGED_VALUE: u8 = 2;
 /// In a lock, the ID of a key that is found by its text. In a view, the index of a record that is
 /// not in its holder's table.

@@ -1,10 +1,18 @@
 //! Measures the memory that old states keep allocated.
 
+use std::collections::BTreeMap;
+
 use crate::State;
 use crate::store::ByteMap;
 
-/// Old states may take this fraction of `max_state_bytes`, beyond the [`crate::CopyQuotas`].
+/// Old states may take this fraction of the memory limit, beyond the [`crate::CopyQuotas`].
 const RETENTION_DIVISOR: u64 = 8;
+/// And this fraction of `max_state_bytes` on disk, but at least `MIN_FILE_BYTES`.
+const FILE_DIVISOR: u64 = 4;
+const MIN_FILE_BYTES: u64 = 1 << 30;
+/// What a store writes for each byte of change sets. It was 7 at 20 million records, and each
+/// tenfold of that adds a level to the store.
+const WRITE_AMPLIFICATION: u64 = 16;
 
 fn list_paged_maps(state: &State) -> Vec<&ByteMap> {
     let maps = state.maps.list_maps().into_iter();
@@ -13,7 +21,35 @@ fn list_paged_maps(state: &State) -> Vec<&ByteMap> {
 
 impl State {
     pub fn get_max_retained_bytes(&self) -> u64 {
-        self.header.max_state_bytes / RETENTION_DIVISOR
+        self.get_chain_quota().memory_limit_bytes / RETENTION_DIVISOR
+    }
+
+    /// Whether the files that an `earlier` state keeps may exceed their part of the disk. A store
+    /// deletes none that it has replaced since the oldest version in use.
+    pub fn retains_too_many_files(&self, earlier: &Self) -> bool {
+        let [new_bytes, old_bytes] =
+            [self, earlier].map(|state| state.maps.records.get_sealed_bytes());
+        let max_bytes = (self.header.max_state_bytes / FILE_DIVISOR).max(MIN_FILE_BYTES);
+        self.has_durable_store()
+            && new_bytes.saturating_sub(old_bytes) * WRITE_AMPLIFICATION > max_bytes
+    }
+
+    /// Returns the size of the change sets that `ancestors` keep allocated, although this state's
+    /// durable store has them. Those with one version of the store share their sets.
+    pub fn measure_retained_sets<'a>(&self, ancestors: impl Iterator<Item = &'a Self>) -> u64 {
+        let mut byte_counts = BTreeMap::<_, u64>::new();
+        for state in ancestors.filter(|_| self.has_durable_store()) {
+            let (base_address, byte_count) = state.maps.records.measure_unmerged_sets();
+            let max_count = byte_counts.entry(base_address).or_default();
+            *max_count = byte_count.max(*max_count);
+        }
+        byte_counts.remove(&self.maps.records.measure_unmerged_sets().0);
+        byte_counts.values().sum()
+    }
+
+    /// Returns the size of the change sets that this state's durable store lacks.
+    pub fn count_unmerged_bytes(&self) -> u64 {
+        if self.has_durable_store() { self.maps.records.measure_unmerged_sets().1 } else { 0 }
     }
 
     /// Measures the pages and delegations that `successor` has replaced, and that `ancestors` keep

@@ -36,6 +36,7 @@ define_rules! {
     limits_copied_pages: Five,
     limits_quota_reserve: Five,
     tracks_allowances: Six,
+    separates_memory_limits: Six,
 
     // Leases and placement
     checks_executor_versions: Six,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::delegation::Delegation;
+use crate::limits::LimitSubject;
 use crate::store::{ByteMap, SharedRow, StoredTable, define_map_set, encode_tuple};
 use crate::tables::{CHARGED_MAPS, CHARGED_TABLES, Maps};
 
@@ -33,6 +34,7 @@ pub(crate) struct Account {
 
 /// A map whose entries are charged. Only its table names it.
 pub(crate) struct ChargedMap {
+    /// See [`State::get_memory_kind`].
     pub kind: UsageKind,
     pub select: fn(&mut Maps) -> &mut ByteMap,
     /// Takes a key and its value.
@@ -84,11 +86,13 @@ impl From<&Delegation> for RowCharge {
 
 impl State {
     pub fn get_chain_quota(&self) -> Quota {
-        Quota { usage: self.header.usage, limit_bytes: self.header.max_state_bytes }
+        self.create_quota(LimitSubject::Chain, self.header.usage, self.header.max_state_bytes)
     }
 
     pub fn get_quota(&self, id: PrincipalId) -> Quota {
-        self.to_quota(&self.get_account(id))
+        let Account { usage, quota_bytes, .. } = self.get_account(id);
+        let limit_bytes = quota_bytes.unwrap_or(self.header.default_quota_bytes);
+        self.create_quota(LimitSubject::Principal(id), usage, limit_bytes)
     }
 
     pub fn get_quota_report(&self) -> QuotaReport {
@@ -96,6 +100,7 @@ impl State {
         QuotaReport {
             chain: self.get_chain_quota(),
             default_quota_bytes: self.header.default_quota_bytes,
+            default_memory_bytes: self.maps.limits.get_limit(LimitSubject::Default),
             principals: infos
                 .map(|it| (it.principal.name.clone(), self.get_quota(it.id)))
                 .collect(),
@@ -118,7 +123,8 @@ impl State {
         state.add_charges(UsageKind::Records, self.maps.records.iterate_charges(), 1);
         for map in CHARGED_MAPS.iter().copied().flatten() {
             let entries = (map.select)(&mut maps).iterate_from(&[]);
-            state.add_charges(map.kind, entries.map(|(key, value)| (map.measure)(key, value)), 1);
+            let charges = entries.map(|(key, value)| (map.measure)(key, value));
+            state.add_charges(self.get_memory_kind(map.kind), charges, 1);
         }
         for ChargedTable { kind, table, measure } in CHARGED_TABLES {
             let entries = self.maps.records.get_tables().iterate_entries(*table, &[], &[]);
@@ -205,8 +211,9 @@ impl State {
         let entries = (map.select)(&mut self.maps);
         let old = entries.get_value(key).map(|value| (map.measure)(key, value));
         entries.set_values([(key, value.map(|value| ([], value)))]);
-        self.add_charges(map.kind, old, -1);
-        self.add_charges(map.kind, value.map(|value| (map.measure)(key, value)), 1);
+        let kind = self.get_memory_kind(map.kind);
+        self.add_charges(kind, old, -1);
+        self.add_charges(kind, value.map(|value| (map.measure)(key, value)), 1);
     }
 
     /// Adds each of `charges`, multiplied by `sign`. A run with one payer costs one update.
@@ -257,10 +264,5 @@ impl State {
 
     pub(crate) fn get_account(&self, id: PrincipalId) -> Account {
         self.maps.accounts.accounts.get_decoded(&encode_tuple(&[id.0.into()])).unwrap_or_default()
-    }
-
-    fn to_quota(&self, account: &Account) -> Quota {
-        let limit_bytes = account.quota_bytes.unwrap_or(self.header.default_quota_bytes);
-        Quota { usage: account.usage, limit_bytes }
     }
 }

@@ -21,6 +21,7 @@ use crate::NodeHandle;
 use crate::operations::{OperationRequest, run_operation};
 use crate::runtimes::{move_task, spawn_movable};
 use crate::session_driver::SessionDriver;
+use crate::store_reads::run_turn;
 use crate::transport::{Closed, Transport, WRITE_TIMEOUT};
 
 const TURN_DURATION: Duration = Duration::from_millis(1);
@@ -46,6 +47,8 @@ pub(crate) struct AnonymousLimits {
     /// A connection whose last turn was expensive needs a permit for its next one, which keeps
     /// threads free for small requests.
     expensive_turns: Semaphore,
+    /// Turns that read from the record store leave the runtime's threads, so this bounds theirs.
+    store_turns: Semaphore,
 }
 
 impl AnonymousLimits {
@@ -54,6 +57,7 @@ impl AnonymousLimits {
             incomplete_frames: FrameBudget::new(MAX_INCOMPLETE_FRAME_BYTES),
             unsent_bytes: Semaphore::new(MAX_UNSENT_BYTES),
             unsent_watch_bytes: Semaphore::new(MAX_UNSENT_BYTES),
+            store_turns: Semaphore::new(2 * thread_count),
             expensive_turns: Semaphore::new((thread_count / 2).max(1)),
         }
     }
@@ -93,6 +97,8 @@ pub(crate) struct Connection<T> {
     /// The last turn handled all requests and encoded all responses.
     is_idle: bool,
     is_expensive: bool,
+    /// The last turn read from the record store.
+    has_read_store: bool,
     /// It has sent a watch, and so is served by `Runtimes::watches`.
     is_watcher: bool,
     /// The nonce of this node's `Hello`.
@@ -114,6 +120,7 @@ impl<T: Transport> Connection<T> {
             upload_time: None,
             is_idle: true,
             is_expensive: false,
+            has_read_store: false,
             is_watcher: false,
             nonce: hello.nonce,
             operation: None,
@@ -156,12 +163,16 @@ impl<T: Transport> Connection<T> {
             tokio::task::yield_now().await;
         }
         let node = self.session.node.clone();
-        let permit = match self.is_expensive && !self.is_watcher && !self.session.is_executor() {
-            true => node.0.limits.expensive_turns.acquire().await.ok(),
-            false => None,
+        let permit = match (self.has_read_store, self.is_expensive) {
+            _ if self.is_watcher || self.session.is_executor() => None,
+            (true, _) => node.0.limits.store_turns.acquire().await.ok(),
+            (false, true) => node.0.limits.expensive_turns.acquire().await.ok(),
+            (false, false) => None,
         };
         let (start_time, was_watcher) = (read_clock(), self.is_watcher);
-        let result = self.fill_output(start_time);
+        let result;
+        (result, self.has_read_store) =
+            run_turn(self.has_read_store, || self.fill_output(start_time));
         self.session.release_view();
         self.is_expensive = read_clock() - start_time >= EXPENSIVE_TURN_DURATION;
         drop(permit);

@@ -11,6 +11,7 @@ use leasehold_protocol::import::compute_hash;
 use leasehold_protocol::{FileHash, StateHash};
 use leasehold_store::StoreDirectory;
 
+use crate::store_reads::monitor_reads;
 use crate::stores::locate_store;
 
 const FILE_NAME: &str = "genesis-rows";
@@ -50,7 +51,8 @@ pub(crate) fn find_saved_genesis(
         return None;
     }
     let (data_directory, mut store) = (store_path.parent()?, None);
-    let state =
-        State::read_rows(input, |id| store.insert(locate_store(data_directory, id)).open_store());
+    let state = State::read_rows(input, |id| {
+        store.insert(locate_store(data_directory, id)).open_store().map(monitor_reads)
+    });
     Some((state.ok()?, store?, first_state_hash))
 }

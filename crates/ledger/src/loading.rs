@@ -21,6 +21,7 @@ use leasehold_store::StoreDirectory;
 
 use crate::first_state::{check_first_state, read_first_state_hash};
 use crate::genesis_cache::{find_saved_genesis, save_genesis};
+use crate::store_reads::monitor_reads;
 use crate::stores::{locate_store, name_new_store};
 
 pub(crate) struct LoadedState {
@@ -104,7 +105,7 @@ fn load_snapshot(
     let state = if is_from_rows {
         let result = State::read_rows(&mut snapshot, |id| {
             store = locate_store(directory, id);
-            let result = store.open_store();
+            let result = store.open_store().map(monitor_reads);
             result
                 .inspect_err(|error| is_store_corrupt = error.kind() == io::ErrorKind::InvalidData)
         });
@@ -115,7 +116,9 @@ fn load_snapshot(
     } else {
         tracing::info!("migrating the snapshot of an earlier release into a record store");
         remove_stores(storage, None)?;
-        State::load_snapshot(&mut snapshot, &mut |pages| store.create_store(pages))?
+        State::load_snapshot(&mut snapshot, &mut |pages| {
+            store.create_store(pages).map(monitor_reads)
+        })?
     };
     // A file with a corrupt end is set aside too.
     io::copy(&mut snapshot, &mut io::sink())?;
@@ -136,7 +139,9 @@ fn load_first_state(
         return Ok(saved);
     }
     let store = name_new_store(directory);
-    let state = load_genesis(directory, genesis, &mut |pages| store.create_store(pages))?;
+    let state = load_genesis(directory, genesis, &mut |pages| {
+        store.create_store(pages).map(monitor_reads)
+    })?;
     save_genesis(genesis, &state, &store)
         .with_context(|| format!("cannot write to {}", store.get_path().display()))?;
     let hash = state.get_recorded_hash();

@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use crate::NodeHandle;
 use crate::disposal::Disposal;
 use crate::merger::Merger;
+use crate::prefetcher::Prefetcher;
 use crate::published_digest::DigestFile;
 use crate::relay_queue::RelayQueue;
 use crate::stores::Stores;
@@ -120,6 +121,7 @@ pub(crate) struct SequencerThread {
     sequencer: Sequencer,
     input_sender: Sender<Input>,
     relay_queue: RelayQueue,
+    prefetcher: Prefetcher,
     snapshot_thread: Option<thread::JoinHandle<()>>,
     written_snapshot: Option<WrittenSnapshot>,
     view_disposal: Disposal<Arc<View>>,
@@ -141,6 +143,7 @@ impl SequencerThread {
         merger: Merger,
     ) -> Self {
         Self {
+            prefetcher: Prefetcher::start(&node).expect("the process can start threads"),
             node,
             sequencer,
             input_sender,
@@ -157,6 +160,7 @@ impl SequencerThread {
 
     /// Returns only if the node must stop.
     pub fn run(mut self, inputs: Receiver<Input>, commands: Receiver<Command>) -> anyhow::Error {
+        crate::store_reads::mark_sequencer_thread();
         loop {
             if let Err(error) = self.run_turn(&inputs, &commands) {
                 return error;
@@ -305,6 +309,7 @@ impl SequencerThread {
                     self.node.0.replication.forward(to, data, mode)
                 }
                 Output::Preview(data) => self.node.0.replication.send_preview(data),
+                Output::Prefetch(prefetch) => self.prefetcher.enqueue_prefetch(prefetch),
                 Output::Propose { term, data } => self.node.0.replication.propose(term, data),
                 Output::WriteSnapshot { position, state } => self.spawn_snapshot(position, state),
                 Output::Diverged => self.node.0.replication.report_divergence(),

@@ -11,6 +11,8 @@ use leasehold_ledger_state::{RecordStore, State, StoreId, receive_transfer};
 use leasehold_replication::{AttachedStore, STORE_PREFIX};
 use leasehold_store::StoreDirectory;
 
+use crate::store_reads::monitor_reads;
+
 pub(crate) fn locate_store(data_directory: &Path, id: StoreId) -> StoreDirectory {
     StoreDirectory::new(id, data_directory.join(format!("{STORE_PREFIX}{:016x}", id.0)))
 }
@@ -45,8 +47,10 @@ impl Stores {
     ) -> io::Result<AttachedStore> {
         let directory = name_new_store(&self.data_directory);
         let id = directory.get_id();
-        let store = receive_transfer(input, output, id, &mut |pages| directory.create_store(pages))
-            .inspect_err(|_| directory.mark_obsolete())?;
+        let store = receive_transfer(input, output, id, &mut |pages| {
+            directory.create_store(pages).map(monitor_reads)
+        })
+        .inspect_err(|_| directory.mark_obsolete())?;
         self.lock_directories().received.insert(id, (directory.clone(), store));
         let (stores, byte_count) = (self.clone(), directory.count_bytes());
         let handle_decision = Box::new(move |is_installed| {

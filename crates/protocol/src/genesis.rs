@@ -32,7 +32,7 @@ pub struct Parameters {
     pub max_leases: u32,
     /// New delegations are refused when one round of checkpoints would take longer.
     pub max_checkpoint_interval_s: u32,
-    /// The initial limit on the whole state. An administrator can change it.
+    /// The initial limit on the whole state. The first block raises its default, as it does the next.
     pub max_state_bytes: u64,
     /// The initial quota of each principal. An administrator can change it.
     pub default_quota_bytes: u64,
@@ -48,7 +48,6 @@ impl Default for Parameters {
             max_leases: 1200,
             max_checkpoint_interval_s: 120,
             max_state_bytes: 16 << 30,
-            // One owner of 100,000 matches, 20 million records and a day of outcomes needs 7 GB.
             default_quota_bytes: 8 << 30,
             max_call_fuel: 10 * DEFAULT_FUEL,
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum UsageKind {
     /// Records outside delegations.
     Records,
-    /// Active and recently ended delegations, with their records.
+    /// Active and recently ended delegations with their records, payments and programs.
     Delegations,
     /// Names, and the archive of ended delegations.
     Names,
@@ -32,13 +32,18 @@ impl UsageKind {
     }
 }
 
-/// Bytes by kind. They estimate a node's memory, and exceed the size in a snapshot.
+/// Bytes by kind. They exceed the size in a snapshot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage([u64; UsageKind::ALL.len()]);
 
 impl Usage {
     pub fn get_total_bytes(&self) -> u64 {
         self.0.iter().sum()
+    }
+
+    /// The other kinds are only on disk.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self[UsageKind::Delegations] + self[UsageKind::Receipts]
     }
 }
 
@@ -56,16 +61,20 @@ impl IndexMut<UsageKind> for Usage {
     }
 }
 
-/// The usage of the chain or of a principal, and the limit beyond which its growth is refused.
+/// The usage of the chain or of a principal, and the limits beyond which its growth is refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     pub usage: Usage,
     pub limit_bytes: u64,
+    /// Bounds [`Usage::get_memory_bytes`], and is at most `limit_bytes`.
+    pub memory_limit_bytes: u64,
 }
 
 impl Quota {
+    /// Returns what delegations may add, which counts toward both limits.
     pub fn get_free_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_sub(self.usage.get_total_bytes())
+        let free_bytes = self.limit_bytes.saturating_sub(self.usage.get_total_bytes());
+        free_bytes.min(self.memory_limit_bytes.saturating_sub(self.usage.get_memory_bytes()))
     }
 }
 
@@ -74,6 +83,7 @@ pub struct QuotaReport {
     /// Includes what no principal is charged for, such as imported records.
     pub chain: Quota,
     pub default_quota_bytes: u64,
+    pub default_memory_bytes: u64,
     /// Every principal, by name, in the order of their IDs.
     pub principals: Vec<(String, Quota)>,
 }
@@ -86,5 +96,15 @@ pub enum QuotaChange {
     /// Replaces `default_quota_bytes`.
     Default(u64),
     /// `None` returns the principal to the default.
-    Principal { name: String, limit_bytes: Option<u64> },
+    Principal {
+        name: String,
+        limit_bytes: Option<u64>,
+    },
+    /// These three are the same for the part of the state that is in memory.
+    ChainMemory(u64),
+    DefaultMemory(u64),
+    PrincipalMemory {
+        name: String,
+        limit_bytes: Option<u64>,
+    },
 }

@@ -6,7 +6,7 @@ use leasehold_consensus::{
     Action, AgreedDigest, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk,
     Message, ReadId, SnapshotKind,
 };
-use leasehold_ledger_core::{Output, ReadBatchId, Sequencer, Session};
+use leasehold_ledger_core::{Output, Prefetch, ReadBatchId, Sequencer, Session};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Agreement, Error, Height, NodeIndex, Time};
@@ -54,6 +54,7 @@ pub enum NodeTask {
     Deliver,
     WriteSnapshot(PendingSnapshot),
     Merge,
+    Prefetch(Prefetch),
     FetchSnapshot(ProcessIndex, SnapshotKind),
 }
 
@@ -324,6 +325,7 @@ impl LedgerNode {
             NodeTask::Load(first, last) => {
                 self.consensus.handle_loaded(now, first, self.disk.log.read_entries(first, last));
             }
+            NodeTask::Prefetch(prefetch) => prefetch.run(&self.sequencer.get_view().state),
             NodeTask::Deliver => {
                 while let Some(delivery) = self.deliveries.pop_front() {
                     self.handle_delivery(context, now, delivery);
@@ -457,6 +459,14 @@ impl LedgerNode {
             Output::Preview(data) => {
                 context.increment_counter("ledger.preview");
                 self.consensus.send_preview(&data);
+            }
+            // A slow disk slows the record store too.
+            Output::Prefetch(prefetch) => {
+                context.increment_counter("ledger.prefetch");
+                let delay_us = context.disk_latencies[self.process].start;
+                let time = context.now + std::time::Duration::from_micros(delay_us);
+                let input = Input::Task(self.incarnation, NodeTask::Prefetch(prefetch));
+                context.schedule_input(time, self.process, input);
             }
             Output::Propose { term, data } => {
                 context.checker.record_seal(context.now, term, &data);

@@ -13,8 +13,17 @@ use super::output::{Failure, Result, format_table};
 const WARNING_PERCENT: u128 = 80;
 
 #[derive(Args)]
-#[group(id = "subject", multiple = false)]
 pub struct QuotaArguments {
+    #[command(flatten)]
+    subject: QuotaSubject,
+    /// Set the limit on the part of that state which is in memory.
+    #[arg(long, requires = "subject")]
+    memory: bool,
+}
+
+#[derive(Args)]
+#[group(id = "subject", multiple = false)]
+struct QuotaSubject {
     /// Set this principal's quota to LIMIT, such as 500MiB, or to `default`.
     #[arg(num_args = 2, value_names = ["PRINCIPAL", "LIMIT"], action = clap::ArgAction::Set)]
     principal: Option<Vec<String>>,
@@ -27,6 +36,19 @@ pub struct QuotaArguments {
 }
 
 impl QuotaArguments {
+    fn to_change(&self) -> Result<Option<QuotaChange>> {
+        Ok(self.subject.to_change()?.map(|change| match (self.memory, change) {
+            (true, QuotaChange::Chain(limit_bytes)) => QuotaChange::ChainMemory(limit_bytes),
+            (true, QuotaChange::Default(limit_bytes)) => QuotaChange::DefaultMemory(limit_bytes),
+            (true, QuotaChange::Principal { name, limit_bytes }) => {
+                QuotaChange::PrincipalMemory { name, limit_bytes }
+            }
+            (_, change) => change,
+        }))
+    }
+}
+
+impl QuotaSubject {
     fn to_change(&self) -> Result<Option<QuotaChange>> {
         let Some([name, limit]) = self.principal.as_deref() else {
             let default = self.default.map(|limit| QuotaChange::Default(limit.0));
@@ -57,28 +79,47 @@ fn format_quotas(quotas: &QuotasResponse) -> String {
     let rows = [("(chain)", &quotas.chain)].into_iter().chain(principals).map(|(name, quota)| {
         let by_kind = UsageKind::ALL.map(|kind| quota.usage[kind.get_name()]);
         let sizes = [quota.used_bytes, quota.limit_bytes].into_iter().chain(by_kind);
+        let sizes = sizes.chain([quota.memory_bytes, quota.memory_limit_bytes]);
         let mut cells = [name.to_owned()].into_iter().chain(sizes.map(|n| ByteSize(n).to_string()));
         std::array::from_fn(|_| cells.next().expect("each heading has a cell"))
     });
-    let headings =
-        ["PRINCIPAL", "USED", "LIMIT", "RECORDS", "DELEGATIONS", "NAMES", "OUTCOMES", "RECEIPTS"];
+    let headings = [
+        "PRINCIPAL",
+        "USED",
+        "LIMIT",
+        "RECORDS",
+        "DELEGATIONS",
+        "NAMES",
+        "OUTCOMES",
+        "RECEIPTS",
+        "MEMORY",
+        "MEMORY LIMIT",
+    ];
     let default_quota = ByteSize(quotas.default_quota_bytes);
-    format!("{}\n\nThe default quota is {default_quota}.", format_table(headings, rows))
+    let default_memory = ByteSize(quotas.default_memory_bytes);
+    let table = format_table(headings, rows);
+    format!(
+        "{table}\n\nThe default quota is {default_quota}. Its memory limit is {default_memory}."
+    )
 }
 
 /// Returns a line for the chain, and a warning for each quota that is nearly full.
 pub(super) fn summarize_quotas(quotas: &QuotasResponse) -> String {
-    let format_use = |quota: &Quota| {
-        format!("{} of {}", ByteSize(quota.used_bytes), ByteSize(quota.limit_bytes))
-    };
-    let is_nearly_full = |quota: &Quota| {
-        u128::from(quota.used_bytes) * 100 > u128::from(quota.limit_bytes) * WARNING_PERCENT
+    let format_use =
+        |used_bytes, limit_bytes| format!("{} of {}", ByteSize(used_bytes), ByteSize(limit_bytes));
+    let find_warning = |(subject, quota): (String, &Quota)| {
+        let limits = [
+            (quota.used_bytes, quota.limit_bytes, ""),
+            (quota.memory_bytes, quota.memory_limit_bytes, " in memory"),
+        ];
+        let (used_bytes, limit_bytes, suffix) = limits.into_iter().find(|&(used, limit, _)| {
+            u128::from(used) * 100 > u128::from(limit) * WARNING_PERCENT
+        })?;
+        let usage = format_use(used_bytes, limit_bytes);
+        Some(format!("\nwarning: {subject} uses {usage}{suffix}: see `leasehold quota`"))
     };
     let principals = quotas.principals.iter().map(|(name, it)| (format!("principal {name:?}"), it));
-    let warnings = ([("the chain".to_owned(), &quotas.chain)].into_iter().chain(principals))
-        .filter(|(_, quota)| is_nearly_full(quota))
-        .map(|(subject, quota)| {
-            format!("\nwarning: {subject} uses {}: see `leasehold quota`", format_use(quota))
-        });
-    format!("state: {}{}", format_use(&quotas.chain), warnings.collect::<String>())
+    let subjects = [("the chain".to_owned(), &quotas.chain)].into_iter().chain(principals);
+    let warnings: String = subjects.filter_map(find_warning).collect();
+    format!("state: {}{warnings}", format_use(quotas.chain.used_bytes, quotas.chain.limit_bytes))
 }

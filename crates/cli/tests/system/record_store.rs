@@ -1,7 +1,8 @@
-//! A node replaces a record store that is corrupt, missing, too old or wrong.
+//! A node replaces a record store that is corrupt, missing, too old or wrong, and outlasts one that stalls.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leasehold_client::{ReadOptions, Transaction};
@@ -125,5 +126,40 @@ fn refetches_a_store_that_is_corrupt_missing_older_than_its_rows_or_wrong() {
         check_recovery(system, wrong).await?;
         assert!(list_files(system, wrong, "damaged")?.is_empty());
         Ok(())
+    });
+}
+
+/// Each read of the node's store then takes an hour, or no time again.
+async fn set_store_stalled(system: &System, node: NodeId, is_stalled: bool) -> Result<()> {
+    let directory = system.get_node(node).data_dir.as_ref().context("not a ledger node")?;
+    fs::write(directory.join("inject-store-delay"), if is_stalled { "3600000" } else { "0" })?;
+    system.wait_for_blocks(2).await.map(drop)
+}
+
+#[test]
+fn stalled_store_stops_neither_the_chain_nor_reads_from_memory() {
+    run_system(snapshot_often, async |system| {
+        write_and_merge(system, "old", &Vec::from_iter(system.list_ledgers())).await?;
+        let leader = system.find_leader(TIMEOUT)?;
+        let read_record = |client: leasehold_client::Client, key: &'static str| async move {
+            let options = ReadOptions { node: choose_only(leader), ..Default::default() };
+            client.read_with_options(KeyList::new([key])?, options).await
+        };
+        read_record(system.client.clone(), "old/0").await?;
+        set_store_stalled(system, leader, true).await?;
+
+        let mut write = Box::pin(system.client.write(Transaction::new().put("old/1", "new")));
+        // More connections than the node has threads for them.
+        for _ in 0..20 {
+            tokio::spawn(read_record(system.create_client("admin")?, "old/2"));
+        }
+        assert!(tokio::time::timeout(Duration::from_secs(1), &mut write).await.is_err());
+        let records = read_record(system.create_client("admin")?, "old/0").await?;
+        assert_eq!(records.get_value("old/0"), Some(&[0; RECORD_BYTES][..]));
+
+        write.await?;
+        assert_ne!(system.find_leader(TIMEOUT)?, leader);
+        set_store_stalled(system, leader, false).await?;
+        system.compare_state_hashes().await
     });
 }

@@ -27,10 +27,11 @@ use leasehold_protocol::{
     StateHash, Time, TransactionId,
 };
 pub use work_meter::CpuClock;
-use work_meter::WorkMeter;
+use work_meter::{QueuedTransaction, WorkMeter};
 pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;
 
+use crate::prefetch::Ticket;
 use crate::preview::Preview;
 use crate::{BlockRecord, Class, Command, ConnectionId, PerClass, View};
 
@@ -108,7 +109,7 @@ impl OpenBlock {
             return None;
         }
         self.previewed_count += transactions.len();
-        Some(Preview { parent_hash, first_index: first_index as u32, transactions })
+        Some(Preview::Transactions { parent_hash, first_index: first_index as u32, transactions })
     }
 
     /// Returns the writes used.
@@ -143,7 +144,7 @@ impl OpenBlock {
 pub(crate) struct Builder {
     parameters: Parameters,
     /// Has the classes whose transactions clients submit.
-    queues: BTreeMap<Class, FairQueue<SignedTransaction>>,
+    queues: BTreeMap<Class, FairQueue<QueuedTransaction>>,
     commits: CommitQueue,
     credits: WriteCredits,
     meter: WorkMeter,
@@ -200,10 +201,13 @@ impl Builder {
         state: &State,
         principal: PrincipalId,
         transaction: SignedTransaction,
+        ticket: Ticket,
     ) -> Vec<Outcome> {
         let (body, footprint) = (&transaction.transaction.body, transaction.get_footprint());
-        if body.get_delegates().iter().any(|delegate| !state.has_name(principal, &delegate.name))
+        // The names come last, because their lookup can read the record store.
+        if !body.get_delegates().is_empty()
             && let Err(error) = self.check_admission()
+            && body.get_delegates().iter().any(|request| !state.has_name(principal, &request.name))
         {
             return vec![(transaction.id, Err(error))];
         }
@@ -214,12 +218,13 @@ impl Builder {
             return vec![(transaction.id, Err(Error::Invalid(message)))];
         };
         let write_count = self.parameters.budget.count_writes(footprint);
-        let rejected = queue.push_item(now, principal, write_count, transaction).into_iter();
+        let queued = QueuedTransaction { signed: transaction, ticket };
+        let rejected = queue.push_item(now, principal, write_count, queued).into_iter();
         rejected
             .map(|rejected| {
                 let reason = format!("the queue of the {} class is full", class.get_name());
                 let retry_after_ms = rejected.retry_delay.as_millis() as u32;
-                (rejected.item.id, Err(Error::Overloaded { reason, retry_after_ms }))
+                (rejected.item.signed.id, Err(Error::Overloaded { reason, retry_after_ms }))
             })
             .collect()
     }

@@ -126,7 +126,7 @@ impl Builder {
         let Some(queue) = self.queues.get_mut(&class) else { return 0 };
         let mut rest = allowance;
         while let Some(queued) =
-            queue.pop_item(rest, |it| self.meter.admits_flow((class, it.principal), &it.item.id))
+            queue.pop_item(rest, |it| self.meter.admits_flow((class, it.principal), &it.item))
         {
             let remaining_writes = block.pending.get_remaining_writes();
             let flow = (class, queued.principal);
@@ -139,7 +139,7 @@ impl Builder {
                 queue.record_failure(queued.principal, queued.write_count);
             }
             rest.write_count -= remaining_writes - block.pending.get_remaining_writes();
-            block.outcomes.push((queued.item.id, result));
+            block.outcomes.push((queued.item.signed.id, result));
         }
         let used = allowance.write_count - rest.write_count;
         block.queued_writes[class] += used;

@@ -1,6 +1,6 @@
-//! Bounds the processor time and the memory that clients' transactions take per block.
+//! Bounds the processor time, the memory and the disk reads that clients' transactions take per block.
 //!
-//! A transaction's writes bound neither: it may fail, or change one byte of each of many large
+//! A transaction's writes bound none of them: it may fail, or change one byte of each of many large
 //! records. So the leader measures each execution, and charges the result as a debt that later
 //! blocks repay. Only the choice of transactions depends on this, so followers need no meter.
 //!
@@ -10,10 +10,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leasehold_ledger_state::{PendingBlock, State};
+use leasehold_ledger_state::{PendingBlock, State, count_uncached_reads};
 use leasehold_protocol::{Error, PrincipalId, Receipt, SignedTransaction, Time, TransactionId};
 
 use crate::Class;
+use crate::prefetch::Ticket;
 
 /// The leader and then the followers execute a block, both within one block time.
 const BLOCK_CPU_TIME: Duration = Duration::from_millis(120);
@@ -21,6 +22,16 @@ const BLOCK_CPU_TIME: Duration = Duration::from_millis(120);
 const MIN_COPY_BURST_BYTES: u64 = 128 << 20;
 /// The copy debt that all flows together may have, in blocks.
 const COPY_BURST_BLOCKS: u64 = 8;
+/// The entries that a block may load from the record store. One flow gets those of 1,500 starts of
+/// 50 records a second. On a slower disk, the prefetches themselves are the limit.
+const BLOCK_STORE_READS: u64 = 40_000;
+/// An entry that no prefetch has loaded counts this many times, because the block waits for it.
+const UNCACHED_READ_WEIGHT: u64 = 32;
+
+pub(super) struct QueuedTransaction {
+    pub signed: SignedTransaction,
+    pub ticket: Ticket,
+}
 
 /// Returns the processor time of the calling thread.
 pub type CpuClock = fn() -> Time;
@@ -80,6 +91,7 @@ impl Bucket {
 pub(super) struct WorkMeter {
     read_cpu_clock: CpuClock,
     cpu_nanoseconds: Bucket,
+    store_reads: Bucket,
     copied_bytes: Bucket,
     /// Also counts what is copied while `copied_bytes` is full. It gets a quarter of the quota, so
     /// that bucket still drains.
@@ -93,6 +105,7 @@ impl WorkMeter {
         Self {
             read_cpu_clock,
             cpu_nanoseconds: Bucket::default(),
+            store_reads: Bucket::default(),
             copied_bytes: Bucket::default(),
             reserve_bytes: Bucket::default(),
             deferred_copies: BTreeMap::new(),
@@ -102,20 +115,31 @@ impl WorkMeter {
     pub fn begin_block(&mut self, state: &State) {
         let cpu_quota = BLOCK_CPU_TIME.as_nanos() as u64;
         self.cpu_nanoseconds.begin_block(cpu_quota, cpu_quota);
-        let copy_quota = state.get_copy_quotas().transaction_bytes;
+        self.store_reads.begin_block(BLOCK_STORE_READS, BLOCK_STORE_READS);
+        let quotas = state.get_copy_quotas();
+        // A change stays in memory until the store has it, however long that takes.
+        if state.count_unmerged_bytes() > quotas.get_max_unmerged_bytes()
+            && self.copied_bytes.block_quota > 0
+        {
+            return;
+        }
+        let copy_quota = quotas.transaction_bytes;
         let burst_bytes = (COPY_BURST_BLOCKS * copy_quota).max(MIN_COPY_BURST_BYTES);
         self.copied_bytes.begin_block(copy_quota, burst_bytes);
         self.reserve_bytes.begin_block(copy_quota / 4, burst_bytes / 8);
     }
 
-    /// `id` is that of the flow's next transaction.
-    pub fn admits_flow(&self, flow: FlowId, id: &TransactionId) -> bool {
+    /// `next` is the flow's next transaction.
+    pub fn admits_flow(&self, flow: FlowId, next: &QueuedTransaction) -> bool {
+        let id = &next.signed.id;
         let may_use_reserve = || {
             let deferred = self.deferred_copies.get(&flow).filter(|(other, _)| other == id);
             self.reserve_bytes.admits_flow(flow)
                 && deferred.is_none_or(|&(_, byte_count)| self.fits_reserve(byte_count))
         };
-        self.cpu_nanoseconds.admits_flow(flow)
+        next.ticket.is_ready()
+            && self.cpu_nanoseconds.admits_flow(flow)
+            && self.store_reads.admits_flow(flow)
             && self.copied_bytes.is_within_quota(flow)
             && (!self.copied_bytes.is_full() || may_use_reserve())
     }
@@ -131,9 +155,9 @@ impl WorkMeter {
         &mut self,
         flow: FlowId,
         block: &mut PendingBlock,
-        signed: &SignedTransaction,
+        QueuedTransaction { signed, ticket }: &QueuedTransaction,
     ) -> Option<Result<Receipt, Error>> {
-        let start_time = (self.read_cpu_clock)();
+        let (start_time, old_read_count) = ((self.read_cpu_clock)(), count_uncached_reads());
         let old_copied_bytes = block.get_state().get_copied_bytes();
         let uses_reserve = self.copied_bytes.is_full();
         let result = match uses_reserve.then(|| block.measure_copied_bytes(signed)) {
@@ -145,6 +169,8 @@ impl WorkMeter {
         };
         let cpu_time = (self.read_cpu_clock)() - start_time;
         self.cpu_nanoseconds.charge_flow(flow, cpu_time.as_nanos() as u64);
+        let read_count = (count_uncached_reads() - old_read_count) * UNCACHED_READ_WEIGHT;
+        self.store_reads.charge_flow(flow, read_count + ticket.get_read_count() as u64);
         let copied_bytes = block.get_state().get_copied_bytes() - old_copied_bytes;
         self.copied_bytes.charge_flow(flow, copied_bytes);
         if uses_reserve {

@@ -69,6 +69,7 @@ pub struct Node {
     pub proposal: Option<Bytes>,
     pub forwarded: Vec<(NodeIndex, Bytes)>,
     pub previews: Vec<Bytes>,
+    pub prefetches: Vec<leasehold_ledger_core::Prefetch>,
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
     pub has_diverged: bool,
@@ -113,6 +114,7 @@ impl Node {
             proposal: None,
             forwarded: Vec::new(),
             previews: Vec::new(),
+            prefetches: Vec::new(),
             snapshots: Vec::new(),
             restart_points: Vec::new(),
             has_diverged: false,
@@ -122,6 +124,25 @@ impl Node {
             liveness_records: BTreeMap::new(),
             nonce: 0,
         }
+    }
+
+    /// Continues as a follower, on a durable store of which nothing is cached.
+    pub fn restart_uncached(&self, index: NodeIndex) -> Self {
+        let (position, state) = (self.last_position, self.get_view().state.to_uncached());
+        let sequencer = Sequencer::new("ledger-1", index, position, state);
+        let mut node = Self {
+            sequencer,
+            last_position: position,
+            nonce: self.nonce,
+            ..Self::start_voter(index)
+        };
+        node.deliver_event(Event::Recovered);
+        node
+    }
+
+    pub fn run_prefetches(&mut self) {
+        let view = self.get_view();
+        self.prefetches.drain(..).for_each(|prefetch| prefetch.run(&view.state));
     }
 
     pub fn start_leading() -> Self {
@@ -339,6 +360,7 @@ impl Node {
                 }
                 Output::Forward { to, data, .. } => self.forwarded.push((to, data)),
                 Output::Preview(data) => self.previews.push(data),
+                Output::Prefetch(prefetch) => self.prefetches.push(prefetch),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),
                 Output::Confirmed(..) => {}

@@ -7,6 +7,7 @@ mod forwarding;
 mod leases;
 mod liveness;
 mod metering;
+mod prefetching;
 mod probes;
 mod refusals;
 mod scheduling;

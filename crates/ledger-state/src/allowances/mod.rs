@@ -15,6 +15,7 @@ use leasehold_protocol::{Allowances, LeaseId, PrincipalId, Quota};
 pub(crate) use self::outstanding::Claim;
 pub(crate) use self::outstanding::{AllowanceChanges, OutstandingAllowances};
 use crate::State;
+use crate::limits::Resource;
 use crate::store::encode_tuple;
 
 /// Uncommitted growth is not charged yet, so the allowances of one quota are what can exceed it.
@@ -73,8 +74,9 @@ impl State {
     /// Follows the credits of a finish of `owner`, which have grown the state by `byte_count`.
     pub(crate) fn use_credit_reserves(&mut self, owner: PrincipalId, byte_count: u64) {
         for owner in [Some(owner), None] {
-            let Quota { usage, limit_bytes } = self.select_quota(owner);
-            let excess = usage.get_total_bytes().saturating_sub(limit_bytes).min(byte_count);
+            let limits = Resource::iterate_usage(self.select_quota(owner));
+            let excesses = limits.map(|(used_bytes, limit)| used_bytes.saturating_sub(limit));
+            let excess = excesses.fold(0, u64::max).min(byte_count);
             if excess > 0 {
                 let used_bytes = self.get_used_reserve(owner) + excess;
                 self.maps.accounts.accounts.insert_encoded(&encode_reserve_key(owner), &used_bytes);
@@ -95,7 +97,7 @@ impl State {
         self.maps.accounts.accounts.get_decoded(&encode_reserve_key(owner)).unwrap_or(0)
     }
 
-    fn select_quota(&self, owner: Option<PrincipalId>) -> Quota {
+    pub(crate) fn select_quota(&self, owner: Option<PrincipalId>) -> Quota {
         owner.map_or_else(|| self.get_chain_quota(), |id| self.get_quota(id))
     }
 
@@ -114,7 +116,7 @@ impl State {
             let half = byte_count / 2;
             (u128::from(half) * count as u128 / u128::from(total_count)) as u64 + half / lease_count
         };
-        let max_pool_bytes = compute_max_pool_bytes(quota.limit_bytes);
+        let max_pool_bytes = compute_max_pool_bytes(quota.memory_limit_bytes);
         let pool_bytes = free_bytes.min(max_pool_bytes);
         let reserve_bytes = max_pool_bytes / CREDIT_RESERVE_DIVISOR;
         LeaseShare {

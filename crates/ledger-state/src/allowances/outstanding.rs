@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::compute_max_pool_bytes;
 use crate::State;
+use crate::limits::Resource;
 use crate::store::{ByteMap, define_map_set, encode_tuple};
 
 /// A claim ignores a decrease of less than this fraction, so that few blocks change it.
@@ -108,8 +109,8 @@ impl OutstandingAllowances {
 impl State {
     /// Returns the usage up to which a quota may grow without an allowance. It is below the limit
     /// only while executors hold the allowances of several divisions.
-    pub(crate) fn get_growth_limit(&self, id: QuotaId) -> u64 {
-        let limit_bytes = self.select_quota(id).limit_bytes;
+    pub(crate) fn get_growth_limit(&self, id: QuotaId, resource: Resource) -> u64 {
+        let limit_bytes = resource.get_limit(&self.select_quota(id));
         let claimed_bytes = self.maps.allowances.get_total(id);
         limit_bytes.min(compute_ceiling(limit_bytes).saturating_sub(claimed_bytes))
     }
@@ -121,7 +122,9 @@ impl State {
             let old = self.maps.allowances.load_claims(lease);
             let mut new = old.clone();
             new.retain(|&id, _| {
-                self.select_quota(id).limit_bytes >= earlier.select_quota(id).limit_bytes
+                let (new, old) = (self.select_quota(id), earlier.select_quota(id));
+                new.limit_bytes >= old.limit_bytes
+                    && new.memory_limit_bytes >= old.memory_limit_bytes
             });
             self.maps.allowances.replace_claims(lease, &old, &new);
         }
@@ -154,9 +157,10 @@ impl State {
             let (quota, mut claim) =
                 (self.select_quota(id), old.get(&id).copied().unwrap_or_default());
             let other_bytes = self.maps.allowances.get_total(id).saturating_sub(claim.byte_count);
-            let used_bytes = quota.usage.get_total_bytes().saturating_add(other_bytes);
-            let allowance =
-                share_bytes.min(compute_ceiling(quota.limit_bytes).saturating_sub(used_bytes));
+            let free_bytes = Resource::iterate_usage(quota).map(|(used_bytes, limit_bytes)| {
+                compute_ceiling(limit_bytes).saturating_sub(used_bytes.saturating_add(other_bytes))
+            });
+            let allowance = free_bytes.fold(share_bytes, u64::min);
             if confirmed_height >= Some(claim.target_height) {
                 claim.byte_count = claim.target_bytes;
             }

@@ -13,7 +13,7 @@ use crate::records::{RecordWrite, decode_lock};
 use crate::tables::archive::is_terminal;
 use crate::tables::tasks::Task;
 
-/// About 2 ms of work, and the keys of 200 matches a second. A low `max_state_bytes` lowers it.
+/// About 2 ms of work, and the keys of 200 matches a second. A low memory limit lowers it.
 const BASE_QUOTA: usize = 4096;
 const UNIT_BYTES: usize = 1024;
 /// The entries that one task removes from a range.

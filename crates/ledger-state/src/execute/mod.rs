@@ -20,6 +20,7 @@ mod models;
 mod names;
 mod owner;
 mod placement;
+mod prefetch;
 mod prefixes;
 mod principal;
 mod programs;
@@ -46,6 +47,7 @@ use leasehold_protocol::{
 };
 
 use self::checkpoint::PreparedCommit;
+pub use self::prefetch::ReadSet;
 use self::ranking::LeaseRanking;
 pub use self::replay::BlockPrefix;
 pub use self::revocation::{Revoke, RevokeAuthor};
@@ -108,6 +110,9 @@ impl State {
         }
         if rules.skips_lost_ids {
             state.skip_lost_ids();
+        }
+        if !self.get_rules().separates_memory_limits && rules.separates_memory_limits {
+            state.separate_memory_limits();
         }
         state.maps.models.index_models();
         if rules.summarizes_fleet_load {
@@ -214,6 +219,10 @@ impl PendingBlock {
         &mut self,
         transactions: &[&SignedTransaction],
     ) -> Vec<Result<Receipt, Error>> {
+        // A leader has prefetched for the others, which wait in their queues meanwhile.
+        let is_commit =
+            |signed: &&SignedTransaction| matches!(signed.transaction.body, Body::Commit(_));
+        self.state.prefetch_transactions(transactions.iter().copied().filter(is_commit));
         let prepared = self.prepare_commits(transactions);
         let results = transactions.iter().zip(prepared);
         results.map(|(signed, prepared)| self.include_transaction(signed, prepared)).collect()
@@ -222,13 +231,7 @@ impl PendingBlock {
     /// Runs the cleanup, and returns the next state with the block that leads to it. The leader
     /// adds that block's `parent_hash`.
     pub fn finish(mut self, sealed_unix_ms: u64) -> (State, Block, BlockEffects) {
-        self.announce_changed_principals();
-        self.cancel_expired_reservations();
-        self.continue_withdrawals();
-        self.continue_recoveries();
-        self.request_rebalancing();
-        self.continue_settlements();
-        self.run_cleanup();
+        self.run_deferred_work();
         if self.state.get_rules().tracks_allowances {
             let leases = self.log.lease_events.keys().copied();
             self.log.allowances = self.state.grant_allowances(leases, &self.log.allowance_changes);
@@ -241,6 +244,17 @@ impl PendingBlock {
         let block = Block { sealed_unix_ms, ..self.block };
         let parent = self.parent.expect("a block has a parent");
         (self.state.clone(), block, BlockEffects::new(parent, self.state, self.log))
+    }
+
+    /// Follows the block's transactions.
+    fn run_deferred_work(&mut self) {
+        self.announce_changed_principals();
+        self.cancel_expired_reservations();
+        self.continue_withdrawals();
+        self.continue_recoveries();
+        self.request_rebalancing();
+        self.continue_settlements();
+        self.run_cleanup();
     }
 
     fn get_next_index(&self) -> u32 {

@@ -17,6 +17,7 @@ use super::change::Change;
 use super::settlement::Prerequisites;
 use crate::State;
 use crate::delegation::Delegation;
+use crate::limits::{LimitSubject, Resource};
 use crate::records::{RecordReader, RecordView, RecordWrite};
 
 /// No transaction adds this much, so none is measured while a quota has more free bytes.
@@ -44,41 +45,46 @@ impl PendingBlock {
             Body::RetireNames { .. } => true,
             _ => false,
         };
-        let before = [self.state.get_quota(signer), self.state.get_chain_quota()];
+        let ids = [Some(signer), None];
+        let before = ids.map(|id| self.state.select_quota(id));
         // A reserve is beyond the limit, whatever executors have claimed.
-        let limits = match has_reserve {
-            true => before.map(|quota| quota.limit_bytes),
-            false => [Some(signer), None].map(|id| self.state.get_growth_limit(id)),
+        let get_limit = |index: usize, resource: Resource| match has_reserve {
+            true => resource.get_limit(&before[index]),
+            false => self.state.get_growth_limit(ids[index], resource),
         };
-        let is_far = |(quota, limit): (&Quota, u64)| {
-            limit.saturating_sub(quota.usage.get_total_bytes()) >= TRIAL_FREE_BYTES
+        let is_far = |(index, resource): (usize, Resource)| {
+            let used_bytes = resource.count_bytes(&before[index].usage);
+            get_limit(index, resource).saturating_sub(used_bytes) >= TRIAL_FREE_BYTES
         };
-        if before.iter().zip(limits).all(is_far) {
+        if iterate_limits(before).all(is_far) {
             return Ok(());
         }
         let mut trial = self.create_trial();
         trial.execute_transaction(signed, Some(signer), None)?;
-        let after = [trial.state.get_quota(signer), trial.state.get_chain_quota()];
-        let name = &self.state.get_principal(signer).name;
-        let subjects = [format!("the state of principal {name:?}"), "the chain's state".to_owned()];
+        let after = ids.map(|id| trial.state.select_quota(id));
         let body = &signed.transaction.body;
         // A timeout would cause the same payments, and no quota could refuse those.
         let is_hand_back = matches!(body, Body::Revoke(_) | Body::RevokeLease(_) | Body::Close(_));
         let settled = LazyCell::new(|| {
             self.measure_settled_quotas(body, signer, &trial.state).unwrap_or(before)
         });
-        for (index, (subject, after)) in subjects.into_iter().zip(after).enumerate() {
-            let usage = after.usage;
+        for (index, resource) in iterate_limits(after) {
+            let (usage, new_limit) = (after[index].usage, resource.get_limit(&after[index]));
             // The transaction may itself change the limit.
-            let is_same = after.limit_bytes == before[index].limit_bytes;
-            let limit = if is_same { limits[index] } else { after.limit_bytes };
+            let is_same = new_limit == resource.get_limit(&before[index]);
+            let limit = if is_same { get_limit(index, resource) } else { new_limit };
             let reserve = compute_reserve_bytes(limit) * u64::from(has_reserve);
-            let size = usage.get_total_bytes();
-            let exceeds = |base: &[Quota; 2]| has_grown(&base[index].usage, &usage);
+            let size = resource.count_bytes(&usage);
+            let exceeds = |base: &[Quota; 2]| has_grown(resource, &base[index].usage, &usage);
             if size > limit.saturating_add(reserve)
                 && (has_large_receipt(&before[index].usage, &usage)
                     || (!is_hand_back && exceeds(&before) && exceeds(&settled)))
             {
+                let mut subject = match ids[index].map(|id| &self.state.get_principal(id).name) {
+                    Some(name) => format!("the state of principal {name:?}"),
+                    None => "the chain's state".to_owned(),
+                };
+                subject.extend(matches!(resource, Resource::Memory).then_some(" in memory"));
                 return Err(Error::QuotaExceeded { subject, size, limit });
             }
         }
@@ -125,24 +131,38 @@ impl PendingBlock {
     /// predecessor then stays charged for at most what it is now.
     pub(super) fn has_reserve_for(&self, row: &Delegation) -> bool {
         let quotas = [self.state.get_quota(row.lineage.owner), self.state.get_chain_quota()];
-        let has_room = |Quota { usage, limit_bytes }| {
-            usage.get_total_bytes() + row.count_charged_bytes()
+        let has_room = |(used_bytes, limit_bytes): (u64, u64)| {
+            used_bytes + row.count_charged_bytes()
                 <= u64::saturating_add(limit_bytes, compute_reserve_bytes(limit_bytes))
         };
-        !self.state.get_rules().limits_quota_reserve || quotas.into_iter().all(has_room)
+        !self.state.get_rules().limits_quota_reserve
+            || quotas.into_iter().flat_map(Resource::iterate_usage).all(has_room)
     }
 
     pub(super) fn apply_quota_change(&mut self, change: &QuotaChange) -> Result<Effect, Error> {
         let earlier = self.state.clone();
+        let find_principal = |name: &String| {
+            let id = earlier.find_named_principal(name);
+            id.ok_or_else(|| Error::NotFound(format!("principal {name:?}")))
+        };
+        let limits = &mut self.state.maps.limits;
         match *change {
             QuotaChange::Chain(limit_bytes) => self.state.header.max_state_bytes = limit_bytes,
             QuotaChange::Default(limit_bytes) => {
                 self.state.header.default_quota_bytes = limit_bytes
             }
             QuotaChange::Principal { ref name, limit_bytes } => {
-                let id = self.state.find_named_principal(name);
-                let id = id.ok_or_else(|| Error::NotFound(format!("principal {name:?}")))?;
+                let id = find_principal(name)?;
                 self.state.update_account(id, |account| account.quota_bytes = limit_bytes);
+            }
+            QuotaChange::ChainMemory(limit_bytes) => {
+                limits.set_limit(LimitSubject::Chain, Some(limit_bytes))
+            }
+            QuotaChange::DefaultMemory(limit_bytes) => {
+                limits.set_limit(LimitSubject::Default, Some(limit_bytes))
+            }
+            QuotaChange::PrincipalMemory { ref name, limit_bytes } => {
+                limits.set_limit(LimitSubject::Principal(find_principal(name)?), limit_bytes);
             }
         }
         self.state.drop_lowered_claims(&earlier);
@@ -163,14 +183,24 @@ impl PendingBlock {
     }
 }
 
+/// Yields each limit of `quotas`, with the index of its quota.
+fn iterate_limits(quotas: [Quota; 2]) -> impl Iterator<Item = (usize, Resource)> {
+    (0..quotas.len()).flat_map(move |index| {
+        Resource::iterate_limited(&quotas[index]).map(move |resource| (index, resource))
+    })
+}
+
 fn compute_reserve_bytes(limit_bytes: u64) -> u64 {
     (limit_bytes / RESERVE_DIVISOR).max(MIN_RESERVE_BYTES)
 }
 
 /// An outcome is not growth either: every name that was admitted gets exactly one.
-fn has_grown(before: &Usage, after: &Usage) -> bool {
-    let count_bytes = |usage: &Usage| {
-        usage.get_total_bytes() - usage[UsageKind::Outcomes] - usage[UsageKind::Receipts]
+fn has_grown(resource: Resource, before: &Usage, after: &Usage) -> bool {
+    let count_bytes = |usage: &Usage| match resource {
+        Resource::Total => {
+            usage.get_total_bytes() - usage[UsageKind::Outcomes] - usage[UsageKind::Receipts]
+        }
+        Resource::Memory => usage[UsageKind::Delegations],
     };
     count_bytes(after) > count_bytes(before)
 }

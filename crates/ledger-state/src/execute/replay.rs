@@ -67,6 +67,7 @@ impl BlockPrefix {
             SignedTransaction::decode_logged(encoding.clone(), version)
         });
         let decoded = decoded.finish().into_iter().collect::<Result<Vec<_>, _>>()?;
+        pending.state.prefetch_transactions(&decoded);
         let prepared = pending.prepare_commits(&decoded.iter().collect::<Vec<_>>());
         for (signed, prepared) in decoded.iter().zip(prepared) {
             let index = pending.get_next_index();

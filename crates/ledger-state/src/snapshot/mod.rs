@@ -14,6 +14,7 @@ mod rows;
 mod sharing;
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use leasehold_protocol::varint::Reader;
 use leasehold_protocol::wire::{append_value, decode_messages, decode_value};
@@ -30,7 +31,9 @@ pub use self::rows::{StoreId, has_rows_format, receive_transfer};
 use self::sharing::{RowDecoder, RowEncoder, SharedParts};
 use crate::delegation::Delegation;
 use crate::state::{Chain, Header};
-use crate::store::{ByteMap, Digest, MapRef, Page, Row, SharedPage, StoredTable, Table};
+use crate::store::{
+    ByteMap, Digest, DurableMemoryStore, MapRef, Page, Row, SharedPage, StoredTable, Table,
+};
 use crate::{Lease, State};
 
 const MAGIC: [u8; 7] = *b"LSHDSTA";
@@ -137,6 +140,12 @@ impl State {
     /// Verifies all of a snapshot, and returns its state with the right hash but without records.
     pub fn verify_snapshot(input: impl Read) -> io::Result<Self> {
         Self::load_snapshot(input, &mut discard_pages)
+    }
+
+    /// For tests: returns this state on a [`DurableMemoryStore`], of which nothing is cached.
+    pub fn to_uncached(&self) -> Self {
+        let store = create_memory_store(&mut self.iterate_record_pages().map(Ok));
+        self.with_record_store(Arc::new(DurableMemoryStore(store.expect("the keys ascend"))))
     }
 
     /// Returns this state with a copy of its records in a new store.

@@ -15,7 +15,10 @@ mod tree;
 
 pub use byte_map::{ByteMap, Cursor, encode_tuple};
 pub use entry::{Entry, SharedPage};
-pub use layered::{LayeredCursor, LayeredMap, RecordStore, StoreChange, UnmergedChanges};
+pub use layered::{
+    DurableMemoryStore, LOCK_TAG, LayeredCursor, LayeredMap, RecordStore, StoreChange,
+    UnmergedChanges, count_uncached_reads,
+};
 use leasehold_protocol::wire::append_value;
 pub(crate) use map_set::define_map_set;
 pub use map_set::{MapRef, MapSet, Unhashed};

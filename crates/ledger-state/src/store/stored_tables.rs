@@ -208,6 +208,11 @@ impl StoredMaps {
         value.into_iter().for_each(|value| self.totals.count_entry(&raw_key, value, 1));
     }
 
+    /// Whether a task of any stored kind is due at `height`.
+    pub fn has_due_task(&self, height: Height) -> bool {
+        self.totals.first_due_heights.iter().flatten().any(|&due_height| due_height <= height.0)
+    }
+
     /// Removes the oldest tasks of `kind` that are due at `height`, and returns their keys.
     pub fn take_due_tasks(&mut self, kind: u64, height: Height, max_count: usize) -> Vec<RawKey> {
         let (index, _) = decode_task(&encode_tuple(&[kind, 0])).expect("the kind is stored");

@@ -37,6 +37,7 @@ define_map_set! {
         pub tasks: tasks::Tasks,
         pub principals: principals::PrincipalIndexes,
         pub accounts: usage::Accounts,
+        pub limits: crate::limits::MemoryLimits,
         pub allowances: crate::allowances::OutstandingAllowances,
         pub executors: executors::Executors,
         pub groups: groups::Groups,

@@ -162,6 +162,26 @@ pub fn assert_usage(state: &State) {
     state.verify_records(|_| {}).unwrap();
 }
 
+/// Executes `block` on a node with an empty cache, after the prefetches that precede it.
+fn check_prefetching(parent: &State, block: &Block, expected: &State) {
+    let parent = parent.to_uncached();
+    parent.prefetch_reads(&parent.list_locks(DelegationNumber(0), usize::MAX).0);
+    if parent.has_cleanup_reads() {
+        parent.prefetch_cleanup();
+    }
+    let decode = |encoding| SignedTransaction::decode(encoding).unwrap();
+    let transactions = Vec::from_iter(block.transactions.iter().cloned().map(decode));
+    parent.prefetch_reads(&parent.list_reads(&transactions));
+    let old_count = leasehold_ledger_state::count_uncached_reads();
+    let (state, _) = parent.apply_block(block).unwrap();
+    assert_eq!(state.get_hash(), expected.get_hash());
+    assert_eq!(
+        leasehold_ledger_state::count_uncached_reads(),
+        old_count,
+        "the block has waited for {transactions:?}"
+    );
+}
+
 /// Every block is executed twice, as by a leader and by a follower, and the results must agree.
 pub struct Ledger {
     pub state: State,
@@ -173,6 +193,7 @@ pub struct Ledger {
     /// The last block's changes of the settled view, unless the ledger is too large to check them.
     pub changes: Vec<Change>,
     mirror: Option<change_check::SettledMirror>,
+    pub checks_prefetching: bool,
     nonce: u64,
 }
 
@@ -193,6 +214,7 @@ impl Ledger {
             changes: Vec::new(),
             mirror: None,
             healthy_leases: Vec::new(),
+            checks_prefetching: false,
             nonce: 0,
         }
     }
@@ -246,6 +268,9 @@ impl Ledger {
             self.state.apply_block(&Block::decode(&block.encode()).unwrap()).unwrap();
         assert_eq!(follower.get_hash(), state.get_hash());
         assert_usage(&state);
+        if self.checks_prefetching {
+            check_prefetching(&self.state, &block, &state);
+        }
         for id in state.iterate_leases().map(|lease| lease.info.id) {
             assert_eq!(follower_effects.to_feed_block(id), effects.to_feed_block(id));
         }

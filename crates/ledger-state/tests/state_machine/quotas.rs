@@ -23,7 +23,7 @@ fn fill_quota(ledger: &mut Ledger) -> Error {
     }
 }
 
-fn get_allowances(ledger: &Ledger, lease: LeaseId) -> Allowances {
+pub fn get_allowances(ledger: &Ledger, lease: LeaseId) -> Allowances {
     match ledger.get_effects().to_feed_block(lease).events.pop() {
         Some(LeaseEvent::Allowances(allowances)) => allowances,
         other => panic!("{other:?}"),

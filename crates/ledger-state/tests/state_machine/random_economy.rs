@@ -156,6 +156,7 @@ fn random_payments_keep_the_total_the_locks_and_one_value_per_version() {
     for seed in 0..40 {
         println!("seed {seed}");
         let mut economy = Economy::new(seed);
+        economy.ledger.checks_prefetching = seed < 10;
         for _ in 0..400 {
             *step_counts.entry(economy.run_step().unwrap_or("refusal")).or_default() += 1;
             economy.check_invariants();

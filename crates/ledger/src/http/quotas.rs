@@ -35,9 +35,22 @@ impl Collector for QuotaGauges {
             let byte_count = chain.usage[kind] as f64;
             sizes.encode_family(&[("kind", kind.get_name())])?.encode_gauge(&byte_count)?;
         }
-        let help = "Size of the state beyond which growth is refused";
-        (encoder.encode_descriptor("state_limit_bytes", help, None, MetricType::Gauge)?)
-            .encode_gauge(&(chain.limit_bytes as f64))?;
+        for (name, help, byte_count) in [
+            (
+                "state_limit_bytes",
+                "Size of the state beyond which growth is refused",
+                chain.limit_bytes,
+            ),
+            (
+                "state_memory_bytes",
+                "Charged size of the state in memory",
+                chain.usage.get_memory_bytes(),
+            ),
+            ("state_memory_limit_bytes", "Limit on the state in memory", chain.memory_limit_bytes),
+        ] {
+            (encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
+                .encode_gauge(&(byte_count as f64))?;
+        }
 
         let mut encode_principals = |name, help, get_bytes: fn(&Quota) -> u64| {
             let mut gauges = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
@@ -48,6 +61,10 @@ impl Collector for QuotaGauges {
         };
         let help = "Charged size of a principal's state";
         encode_principals("principal_state_bytes", help, |quota| quota.usage.get_total_bytes())?;
+        let help = "Charged size of a principal's state in memory";
+        encode_principals("principal_memory_bytes", help, |quota| quota.usage.get_memory_bytes())?;
+        let help = "A principal's quota of memory";
+        encode_principals("principal_memory_quota_bytes", help, |quota| quota.memory_limit_bytes)?;
         encode_principals("principal_quota_bytes", "A principal's quota", |quota| quota.limit_bytes)
     }
 }

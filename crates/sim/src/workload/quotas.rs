@@ -17,12 +17,21 @@ impl Workload {
         context.increment_counter("client.quota_tightened");
         let free_bytes = draw_element(&mut context.rng, &[0, 500, 5_000, 50_000]);
         let state = context.checker.get_state();
-        let change = if context.rng.random_ratio(1, 6) {
-            QuotaChange::Chain(state.get_chain_quota().usage.get_total_bytes() + free_bytes)
-        } else {
-            let usage = state.get_quota(get_principal_id(self.process)).usage;
-            let limit_bytes = Some(usage.get_total_bytes() + free_bytes);
-            QuotaChange::Principal { name: get_principal_name(self.process), limit_bytes }
+        let (name, quota) =
+            (get_principal_name(self.process), state.get_quota(get_principal_id(self.process)));
+        let (own_usage, chain_usage) = (quota.usage, state.get_chain_quota().usage);
+        let limits_memory = state.get_height().0.is_multiple_of(3);
+        let change = match (context.rng.random_ratio(1, 6), limits_memory) {
+            (true, false) => QuotaChange::Chain(chain_usage.get_total_bytes() + free_bytes),
+            (true, true) => QuotaChange::ChainMemory(chain_usage.get_memory_bytes() + free_bytes),
+            (false, false) => QuotaChange::Principal {
+                name,
+                limit_bytes: Some(own_usage.get_total_bytes() + free_bytes),
+            },
+            (false, true) => QuotaChange::PrincipalMemory {
+                name,
+                limit_bytes: Some(own_usage.get_memory_bytes() + free_bytes),
+            },
         };
         self.submit_quota(context, now, change);
     }
@@ -31,13 +40,18 @@ impl Workload {
     pub(super) fn restore_quotas(&mut self, context: &mut Context, now: Time) {
         let state = context.checker.get_state();
         let parameters = *state.get_parameters();
-        let own_bytes = state.get_quota(get_principal_id(self.process)).limit_bytes;
-        if state.get_chain_quota().limit_bytes < parameters.max_state_bytes {
+        let (chain, own) =
+            (state.get_chain_quota(), state.get_quota(get_principal_id(self.process)));
+        if chain.limit_bytes < parameters.max_state_bytes {
             self.submit_quota(context, now, QuotaChange::Chain(parameters.max_state_bytes));
+        } else if chain.memory_limit_bytes < parameters.max_state_bytes {
+            self.submit_quota(context, now, QuotaChange::ChainMemory(parameters.max_state_bytes));
         }
-        if own_bytes < parameters.default_quota_bytes {
-            let name = get_principal_name(self.process);
-            self.submit_quota(context, now, QuotaChange::Principal { name, limit_bytes: None });
+        let (name, limit_bytes) = (get_principal_name(self.process), None);
+        if own.limit_bytes < parameters.default_quota_bytes {
+            self.submit_quota(context, now, QuotaChange::Principal { name, limit_bytes });
+        } else if own.memory_limit_bytes < parameters.default_quota_bytes {
+            self.submit_quota(context, now, QuotaChange::PrincipalMemory { name, limit_bytes });
         }
     }
 }

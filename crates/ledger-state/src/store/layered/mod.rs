@@ -3,6 +3,7 @@
 //! It has three layers: the changes of the block in progress, one immutable change set for each
 //! recent block, and a [`RecordStore`] with everything older. See `journal/record-store.md`.
 
+mod cache;
 mod change_set;
 mod key_sample;
 mod merge;
@@ -19,10 +20,12 @@ use std::sync::Arc;
 use leasehold_protocol::Height;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 
+use self::cache::CachedStore;
+pub use self::cache::{LOCK_TAG, count_uncached_reads};
 use self::change_set::{ChangeSet, KeyHash, iterate_filtered_prefixes};
 use self::merge::Version;
 use self::record_store::expect_read;
-pub use self::record_store::{RecordStore, StoreChange};
+pub use self::record_store::{DurableMemoryStore, RecordStore, StoreChange};
 use self::scan::{Changes, MAX_READ_PAGES, compute_next_key, compute_prefix_end};
 use self::stack::{Stack, StackCursor, find_change};
 pub use self::unmerged::UnmergedChanges;
@@ -43,6 +46,7 @@ pub struct LayeredMap {
     sealed_digest: Digest,
     sealed_count: usize,
     copied_bytes: u64,
+    sealed_bytes: u64,
 }
 
 pub struct LayeredCursor<'a> {
@@ -79,12 +83,14 @@ impl From<ByteMap> for LayeredMap {
 impl LayeredMap {
     /// `digest` and `entry_count` are those of the entries of `base`.
     pub fn new(base: Arc<dyn RecordStore>, digest: Digest, entry_count: usize) -> Self {
+        let base = if base.is_durable() { Arc::new(CachedStore::new(base)) } else { base };
         Self {
             open_changes: ChangeSet::default(),
             sealed: Version::create_root(base),
             sealed_digest: digest,
             sealed_count: entry_count,
             copied_bytes: 0,
+            sealed_bytes: 0,
         }
     }
 
@@ -102,6 +108,17 @@ impl LayeredMap {
         self.copied_bytes
     }
 
+    /// Returns a running total of the sizes of the change sets.
+    pub fn get_sealed_bytes(&self) -> u64 {
+        self.sealed_bytes
+    }
+
+    /// Returns the address of the base, which identifies it, and the size of the sets above it.
+    pub fn measure_unmerged_sets(&self) -> (usize, u64) {
+        let stack = self.sealed.load_stack();
+        (Arc::as_ptr(&stack.base).addr(), stack.sets.iter().map(|set| set.byte_count).sum())
+    }
+
     pub fn create_cursor(&self) -> LayeredCursor<'_> {
         let sealed = StackCursor::new(self.sealed.load_stack());
         LayeredCursor { open_changes: &self.open_changes, open_hint: PageHint::default(), sealed }
@@ -109,6 +126,23 @@ impl LayeredMap {
 
     pub fn find_entry(&self, key: &[u8]) -> Option<Entry> {
         self.create_cursor().find_entry(key)
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.sealed.load_stack().base.is_durable()
+    }
+
+    /// Whether a lookup of `key` would not read from a disk.
+    pub fn is_in_memory(&self, key: &[u8]) -> bool {
+        let stack = self.sealed.load_stack();
+        stack.base.is_in_memory(key) || stack.has_change(key)
+    }
+
+    /// Brings `keys` into memory, and returns the number of entries that it has read from a disk.
+    pub fn load_keys<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) -> usize {
+        let stack = self.sealed.load_stack();
+        let keys = Vec::from_iter(keys.filter(|key| !stack.has_change(key)));
+        if keys.is_empty() { 0 } else { stack.base.prefetch_keys(&keys) }
     }
 
     /// Yields the entries whose key has `prefix` and is at least `start`. Between them are the keys
@@ -188,6 +222,8 @@ impl LayeredMap {
             (self.sealed_digest, self.sealed_count) = (self.get_digest(), self.len());
             let changes = std::mem::take(&mut self.open_changes);
             self.sealed = self.sealed.create_successor(height, changes);
+            self.sealed_bytes +=
+                self.sealed.load_stack().sets.first().map_or(0, |set| set.byte_count);
         }
         let oldest_height = self.sealed.load_stack().sets.last().map(|set| set.height);
         if oldest_height.is_some_and(|oldest| oldest + MAX_UNMERGED_BLOCKS <= height) {
@@ -200,7 +236,7 @@ impl LayeredMap {
         self.sealed.merge_sets(height)
     }
 
-    /// Calls `visit` for each page of the base that merging `successor`, the next block's version,
+    /// Calls `visit` for each page of a base in memory that merging `successor`, the next block's version,
     /// replaces. It gets the page's size, and a test of whether another version has that page. Of a
     /// large block it gets a sample, with the sizes scaled up.
     pub fn visit_replaced_pages(
@@ -208,7 +244,7 @@ impl LayeredMap {
         successor: &Self,
         mut visit: impl FnMut(u64, &dyn Fn(&Self) -> bool),
     ) {
-        if Arc::ptr_eq(&self.sealed, &successor.sealed) {
+        if Arc::ptr_eq(&self.sealed, &successor.sealed) || self.is_durable() {
             return;
         }
         // Afterwards this version and each earlier one have all their entries in their bases.

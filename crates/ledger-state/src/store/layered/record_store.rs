@@ -11,6 +11,7 @@ use crate::store::{ByteMap, Entry, Page, SharedPage};
 const PREFETCH_KEYS: usize = 64;
 
 /// A new value of a key, or its deletion.
+#[derive(Clone)]
 pub struct StoreChange {
     pub(super) entry: Entry,
     pub(super) is_deletion: bool,
@@ -56,8 +57,21 @@ pub trait RecordStore: Send + Sync {
         self.read_pages(start, max_count)
     }
 
-    /// Makes the lookups of `keys` that follow cheaper. It affects no result.
-    fn prefetch_keys(&self, _keys: &[&[u8]]) {}
+    /// Returns the `find_page` of each key. A store on disk may read them concurrently.
+    fn find_pages(&self, keys: &[&[u8]]) -> Vec<io::Result<SharedPage>> {
+        keys.iter().map(|key| self.find_page(key)).collect()
+    }
+
+    /// Makes the lookups of `keys` that follow cheaper, and returns the number of entries that it
+    /// has read from a disk. It affects no result.
+    fn prefetch_keys(&self, _keys: &[&[u8]]) -> usize {
+        0
+    }
+
+    /// Whether `find_page` would not read from a disk.
+    fn is_in_memory(&self, _key: &[u8]) -> bool {
+        !self.is_durable()
+    }
 
     /// Returns the version at `height`, which differs from this one by `changes`. Their keys ascend.
     fn write_batch(
@@ -87,8 +101,9 @@ impl RecordStore for ByteMap {
         Ok(pages.skip_while(|page| page.get_last_key() < start).take(max_count).collect())
     }
 
-    fn prefetch_keys(&self, keys: &[&[u8]]) {
+    fn prefetch_keys(&self, keys: &[&[u8]]) -> usize {
         keys.chunks(PREFETCH_KEYS).for_each(|keys| self.get_root().prefetch_leaves(keys));
+        0
     }
 
     fn write_batch(
@@ -107,6 +122,33 @@ impl RecordStore for ByteMap {
 
     fn is_durable(&self) -> bool {
         false
+    }
+}
+
+/// For tests: a store in memory that is cached, prefetched and merged as one on disk is.
+pub struct DurableMemoryStore(pub Arc<dyn RecordStore>);
+
+impl RecordStore for DurableMemoryStore {
+    fn find_page(&self, key: &[u8]) -> io::Result<SharedPage> {
+        let page = self.0.find_page(key)?;
+        let value = page.find_key(key).ok().map(|index| page.get_entry(index).1);
+        Ok(value.map(|value| Page::from_entry(key, value)).unwrap_or_default().into())
+    }
+
+    fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>> {
+        self.0.read_pages(start, max_count)
+    }
+
+    fn write_batch(
+        &self,
+        height: Height,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> io::Result<Arc<dyn RecordStore>> {
+        Ok(Arc::new(Self(self.0.write_batch(height, changes)?)))
+    }
+
+    fn is_durable(&self) -> bool {
+        true
     }
 }
 

@@ -32,6 +32,12 @@ impl Stack {
         Self { base, sets, groups }
     }
 
+    /// Whether a set changes `key`, so that its lookup does not reach the base.
+    pub fn has_change(&self, key: &[u8]) -> bool {
+        let mut candidates = self.iterate_candidates(KeyHash::new(key));
+        candidates.any(|(_, changes)| find_change(changes, &mut PageHint::default(), key).is_some())
+    }
+
     /// Yields the sets whose filters have `hash`, with their indexes.
     #[inline]
     pub fn iterate_candidates(&self, hash: KeyHash) -> impl Iterator<Item = (usize, &ChangeSet)> {
@@ -81,6 +87,10 @@ impl StackCursor {
 
     /// Skips the keys that a set may have, and those that are probably in the previous key's page.
     pub fn prefetch_keys<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) {
+        // Its keys have been prefetched, or else a client's read waits for them anyway.
+        if self.stack.base.is_durable() {
+            return;
+        }
         let mut previous_stem = None;
         let is_distant = |key: &&'k [u8]| {
             let stem = &key[..key.len().saturating_sub(2)];
@@ -96,6 +106,7 @@ impl StackCursor {
 
     /// Returns the size of the page that a merge of `key` copies.
     pub fn count_page_bytes(&self, key: &[u8]) -> usize {
-        expect_read(self.stack.base.find_page(key)).count_bytes()
+        let base = &self.stack.base;
+        if base.is_durable() { 0 } else { expect_read(base.find_page(key)).count_bytes() }
     }
 }

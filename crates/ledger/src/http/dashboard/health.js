@@ -26,8 +26,21 @@ const MAX_CAPACITY_USE = 0.9;
 export const MAX_UTILIZATION = 0.9;
 const MAX_LISTED_NAMES = 3;
 
-export const getQuotaUse = (quota) => quota.used_bytes / Math.max(quota.limit_bytes, 1);
-const getFreeBytes = (quota) => Math.max(quota.limit_bytes - quota.used_bytes, 0);
+/** Returns the used bytes and the limit of the whole state, or of its memory if that is fuller. */
+export function selectFullerLimit({ used_bytes, limit_bytes, memory_bytes, memory_limit_bytes }) {
+  const isMemory = memory_bytes * limit_bytes > used_bytes * memory_limit_bytes;
+  return isMemory ? [memory_bytes, memory_limit_bytes] : [used_bytes, limit_bytes];
+}
+
+export function getQuotaUse(quota) {
+  const [usedBytes, limitBytes] = selectFullerLimit(quota);
+  return usedBytes / Math.max(limitBytes, 1);
+}
+
+function getFreeBytes(quota) {
+  const [usedBytes, limitBytes] = selectFullerLimit(quota);
+  return Math.max(limitBytes - usedBytes, 0);
+}
 
 export function getQuotaLevel(quota) {
   if (getFreeBytes(quota) === 0 || getQuotaUse(quota) >= FULL_QUOTA_USE) return "critical";

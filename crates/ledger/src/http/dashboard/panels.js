@@ -29,6 +29,7 @@ import {
   formatNodeName,
   getQuotaLevel,
   getQuotaUse,
+  selectFullerLimit,
   MAX_UTILIZATION,
 } from "./health.js";
 
@@ -207,7 +208,9 @@ function renderQuotas({ chain, principals }) {
       JSON.stringify(name),
       name === null ? "Whole chain" : createLink({ owner: name }, name),
       createBadge(getQuotaLevel(quota), formatPercent(getQuotaUse(quota))),
-      `${formatBytes(quota.used_bytes)} of ${formatBytes(quota.limit_bytes)}`,
+      selectFullerLimit(quota)
+        .map((byteCount) => formatBytes(byteCount))
+        .join(" of "),
       largestKind,
     ];
   };

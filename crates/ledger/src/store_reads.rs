@@ -1,0 +1,135 @@
+//! How a node's threads wait for its record store, and how long they have been waiting.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{io, thread};
+
+use leasehold_ledger_core::MAX_PREFETCH_KEYS;
+use leasehold_ledger_state::{RecordStore, SharedPage, StoreChange};
+use leasehold_os::read_clock;
+use leasehold_protocol::{Height, Time};
+
+/// The reads that a solid-state disk needs in flight for its full rate.
+pub(crate) const READ_THREAD_COUNT: usize = 32;
+
+/// The start and the serial number of each wait in progress. A process runs one node.
+static WAITS: Mutex<BTreeSet<(Time, u64)>> = Mutex::new(BTreeSet::new());
+static WAIT_COUNT: AtomicU64 = AtomicU64::new(0);
+/// What a test adds to each read, in milliseconds.
+#[cfg(feature = "fault-injection")]
+pub(crate) static INJECTED_DELAY_MS: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static THREAD_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
+    static IS_SEQUENCER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The time that the sequencer's thread has spent in completed waits, in nanoseconds.
+static SEQUENCER_WAIT_NANOS: AtomicU64 = AtomicU64::new(0);
+
+fn lock_waits() -> MutexGuard<'static, BTreeSet<(Time, u64)>> {
+    WAITS.lock().expect("no holder panics")
+}
+
+pub(crate) fn find_oldest_wait() -> Option<Time> {
+    lock_waits().first().map(|&(start_time, _)| start_time)
+}
+
+pub(crate) fn mark_sequencer_thread() {
+    IS_SEQUENCER.set(true);
+}
+
+/// Returns a running total.
+pub(crate) fn get_sequencer_wait_time() -> std::time::Duration {
+    std::time::Duration::from_nanos(SEQUENCER_WAIT_NANOS.load(Relaxed))
+}
+
+/// Runs one turn of a connection. Each wait for the store moves the other tasks of the runtime's
+/// thread to another thread, or if `expects_waits` the whole turn does. Also returns whether it waited.
+pub(crate) fn run_turn<T>(expects_waits: bool, turn: impl FnOnce() -> T) -> (T, bool) {
+    let old_count = THREAD_WAIT_COUNT.get();
+    let result = if expects_waits { tokio::task::block_in_place(turn) } else { turn() };
+    (result, THREAD_WAIT_COUNT.get() > old_count)
+}
+
+/// Outside a runtime, `block_in_place` only calls `read`.
+fn wait_for_store<T>(read: impl FnOnce() -> T) -> T {
+    let (start_time, number) = (read_clock(), WAIT_COUNT.fetch_add(1, Relaxed));
+    THREAD_WAIT_COUNT.set(THREAD_WAIT_COUNT.get() + 1);
+    lock_waits().insert((start_time, number));
+    let result = tokio::task::block_in_place(|| {
+        #[cfg(feature = "fault-injection")]
+        while (read_clock() - start_time).as_millis() < INJECTED_DELAY_MS.load(Relaxed).into() {
+            thread::sleep(std::time::Duration::from_millis(1));
+        }
+        read()
+    });
+    lock_waits().remove(&(start_time, number));
+    if IS_SEQUENCER.get() {
+        SEQUENCER_WAIT_NANOS.fetch_add((read_clock() - start_time).as_nanos() as u64, Relaxed);
+    }
+    result
+}
+
+/// Makes the reads of `store` block no runtime, and count toward the leader's handover.
+pub(crate) fn monitor_reads(store: Arc<dyn RecordStore>) -> Arc<dyn RecordStore> {
+    Arc::new(MonitoredStore(store))
+}
+
+struct MonitoredStore(Arc<dyn RecordStore>);
+
+impl RecordStore for MonitoredStore {
+    fn find_page(&self, key: &[u8]) -> io::Result<SharedPage> {
+        wait_for_store(|| self.0.find_page(key))
+    }
+
+    /// More keys than one prefetch has are those of a block that no preview announced, as in a
+    /// replay. Threads of their own keep them from waiting behind the queued prefetches.
+    fn find_pages(&self, keys: &[&[u8]]) -> Vec<io::Result<SharedPage>> {
+        if keys.len() <= MAX_PREFETCH_KEYS {
+            return wait_for_store(|| self.0.find_pages(keys));
+        }
+        let chunks = keys.chunks(keys.len().div_ceil(READ_THREAD_COUNT).max(MAX_PREFETCH_KEYS / 2));
+        wait_for_store(|| {
+            thread::scope(|scope| {
+                let readers =
+                    Vec::from_iter(chunks.map(|keys| scope.spawn(|| self.0.find_pages(keys))));
+                let pages = readers.into_iter().map(|reader| reader.join());
+                pages.flat_map(|pages| pages.expect("a read does not panic")).collect()
+            })
+        })
+    }
+
+    /// Only scans of the whole store call this. They run at a low priority, so their time means nothing.
+    fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>> {
+        self.0.read_pages(start, max_count)
+    }
+
+    fn read_range(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        max_count: usize,
+    ) -> io::Result<Vec<SharedPage>> {
+        wait_for_store(|| self.0.read_range(start, end, max_count))
+    }
+
+    fn write_batch(
+        &self,
+        height: Height,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> io::Result<Arc<dyn RecordStore>> {
+        self.0.write_batch(height, changes).map(monitor_reads)
+    }
+
+    fn is_durable(&self) -> bool {
+        self.0.is_durable()
+    }
+
+    fn find_height(&self) -> Option<Height> {
+        self.0.find_height()
+    }
+}
