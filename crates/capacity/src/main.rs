@@ -4,6 +4,7 @@
 mod bare;
 mod exhausting_programs;
 mod failover;
+mod feed;
 mod isolation;
 mod load;
 mod operations;
@@ -73,6 +74,8 @@ enum Command {
         #[arg(long, default_value = "11")]
         faults: NonZeroUsize,
     },
+    /// Time the feed of changes against an etcd watch, a key's history and the sink instead.
+    Feed(feed::FeedOptions),
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -145,6 +148,9 @@ fn main() -> Result<()> {
         }
         Some(Command::Failover { faults }) => {
             failover::compare_failovers(&arguments.probe, faults.get())
+        }
+        Some(Command::Feed(options)) => {
+            options.print_comparison(&arguments.probe.leasehold.canonicalize()?)
         }
         Some(Command::Operations) => {
             operations::time_operations(&arguments.probe.leasehold.canonicalize()?)

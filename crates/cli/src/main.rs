@@ -16,6 +16,7 @@ mod lossy_writer;
 mod node;
 mod operator;
 mod signals;
+mod sink;
 mod supervisor;
 
 use std::process::ExitCode;
@@ -67,6 +68,9 @@ enum Command {
     Client(client::ClientCommand),
     #[command(flatten)]
     Operator(operator::OperatorCommand),
+    /// Mirror the settled records into a database, until interrupted.
+    #[command(subcommand)]
+    Sink(sink::SinkCommand),
     /// Run a scenario, check every answer, and write a report.
     Bench(bench::BenchArguments),
     /// Merge the partial reports of a distributed run.
@@ -91,6 +95,7 @@ fn main() -> ExitCode {
         Command::Ledger(arguments) => node::run_ledger(arguments),
         Command::Executor(arguments) => node::run_executor(arguments),
         Command::Operator(command) => operator::run_operator_command(command),
+        Command::Sink(command) => sink::run_sink(command),
         Command::Bench(arguments) => bench::run_bench(arguments),
         Command::BenchMerge(arguments) => bench::run_merge(arguments),
         Command::CheckHistory(arguments) => bench::run_check_history(arguments),

@@ -6,7 +6,7 @@
 //! and one in the skipped range can only come from another chain. Record versions consist of
 //! heights and delegation numbers, so no guard from the lost history matches either.
 
-use leasehold_protocol::limits::RESUMABLE_BLOCKS;
+use leasehold_protocol::limits::{GENERATION_HEIGHTS, RESUMABLE_BLOCKS};
 use leasehold_protocol::{Counter, End, Error, Height};
 
 use crate::State;
@@ -19,8 +19,6 @@ define_map_set! {
     }
 }
 
-/// 12 years of blocks. A counter that outgrows its range only makes the next restore skip one.
-const GENERATION_HEIGHTS: u64 = 1_000_000_000;
 /// Applies to outcome cursors, delegation numbers, and lease and group IDs.
 const GENERATION_NUMBERS: u64 = 1000 * GENERATION_HEIGHTS;
 /// Keeps heights within the 39 bits of an executor's versions, and all counters below 2^53.

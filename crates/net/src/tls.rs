@@ -143,7 +143,7 @@ fn remove_byte_order_marks(text: &str) -> String {
 
 /// Prefers AES-128, which is the fastest suite on processors with AES instructions.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without CMake")]
-pub(crate) fn create_provider() -> Arc<CryptoProvider> {
+pub fn create_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,

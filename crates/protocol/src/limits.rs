@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// The least time between the sealing of two blocks.
 pub const BLOCK_TIME: Duration = Duration::from_millis(400);
+/// Each restore continues the heights at a multiple of this, which is 12 years of blocks. A counter
+/// that outgrows its range only makes the next restore skip one.
+pub const GENERATION_HEIGHTS: u64 = 1_000_000_000;
 pub const VOTER_COUNT: usize = 5;
 /// The node index of `archive-1`. The read replicas have those between the voters and this one.
 pub const FIRST_ARCHIVE_INDEX: crate::NodeIndex = 1000;

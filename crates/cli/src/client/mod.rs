@@ -189,7 +189,7 @@ impl<T: Args> Invocation<T> {
     }
 }
 
-fn load_profile(path: Option<&Path>) -> Result<Profile> {
+pub fn load_profile(path: Option<&Path>) -> Result<Profile> {
     let path = path.or(Some(Path::new(DEV_PROFILE)).filter(|path| path.exists()));
     let path = path.ok_or_else(|| {
         Failure::invalid("no profile was given: pass --profile FILE, or set LEASEHOLD_PROFILE")

@@ -4,6 +4,7 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use leasehold_client::protocol::limits::VOTER_COUNT;
 use leasehold_cluster::{Cluster, Endpoint, NodeId};
 use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -41,7 +42,7 @@ pub fn inject_faults(
                 }
                 let node = match is_ledger {
                     true if random.random_bool(0.7) => Some(cluster.find_leader(TIMEOUT)?),
-                    true => cluster.list_ledgers().choose(&mut random),
+                    true => list_voters().choose(&mut random),
                     false => cluster.list_executors().choose(&mut random),
                 };
                 let duration = Duration::from_millis(random.random_range(500..9000));
@@ -62,9 +63,14 @@ pub fn inject_faults(
     })
 }
 
+/// The archives get their faults together with the sink.
+fn list_voters() -> impl Iterator<Item = NodeId> {
+    (0..VOTER_COUNT).map(NodeId::Ledger)
+}
+
 /// Returns after the fault has been repaired.
 fn inject_fault(cluster: &Cluster, fault: Fault, node: NodeId, duration: Duration) -> Result<()> {
-    let ledgers: Vec<NodeId> = cluster.list_ledgers().collect();
+    let ledgers: Vec<NodeId> = list_voters().collect();
     let mut partition = None;
     match fault {
         Fault::Kill => cluster.kill_node(node)?,

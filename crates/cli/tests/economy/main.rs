@@ -10,7 +10,10 @@ mod accounts;
 mod audit;
 mod faults;
 mod game;
+mod postgres;
 mod progress;
+#[path = "../common/postgres.rs"]
+mod server;
 mod services;
 
 use std::collections::BTreeMap;
@@ -87,8 +90,17 @@ fn read_variable(name: &str, default: u64) -> Result<u64> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn pays_each_match_once_and_duplicates_nothing_under_random_faults() -> Result<()> {
+    test_economy(0, run_economy).await
+}
+
+/// `test` gets the arguments of `run_economy`.
+async fn test_economy(
+    archive_count: usize,
+    test: impl AsyncFnOnce(&Cluster, &Arc<Run>, usize, &mut JoinSet<Result<()>>) -> Result<()>,
+) -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_leasehold"), directory.path());
+    let options = ClusterOptions { archive_count, ..options };
     let cluster =
         Cluster::start(ClusterOptions { executor_count: 3, proxies: Proxies::ALL, ..options })?;
     let match_count = read_variable("LEASEHOLD_ECONOMY_MATCHES", 30)? as usize;
@@ -106,7 +118,7 @@ async fn pays_each_match_once_and_duplicates_nothing_under_random_faults() -> Re
     });
     // The tasks outlive a failure, so that their handles are reported as they are.
     let mut tasks = JoinSet::new();
-    let result = run_economy(&cluster, &run, match_count, &mut tasks).await;
+    let result = test(&cluster, &run, match_count, &mut tasks).await;
     println!("{:#?}", run.statistics.lock().unwrap());
     if result.is_err() {
         run.progress.print_steps(&run.create_client()?).await;

@@ -1,0 +1,207 @@
+//! Loads the table, keeps it current, and starts again from its position after any failure.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use leasehold_client::{ChangeBatch, ChangeFeed, Client, Error, Profile};
+use leasehold_protocol::limits::GENERATION_HEIGHTS;
+use leasehold_protocol::{ChainId, Error as Refusal};
+use tracing::{info, warn};
+
+use crate::table::{Position, Table, TableConflict};
+use crate::{Database, TableName};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// The longest that a paused sink keeps others from updating the table.
+const UPDATE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A load waits this long for an archive before it has to start again.
+const LOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub struct SinkOptions {
+    pub database: Database,
+    pub table: TableName,
+    pub prefix: String,
+}
+
+/// Calls `load_profile` again after each failure, because a restore changes the chain in it.
+///
+/// Until the table has been updated once, an error that suggests wrong settings ends the sink.
+/// Afterwards only a table with other contents does.
+pub async fn run_sink(
+    options: &SinkOptions,
+    load_profile: impl Fn() -> Result<Profile>,
+) -> Result<Infallible> {
+    let (table, mut has_progressed) = (Table::new(&options.table, &options.prefix), false);
+    loop {
+        let Err(error) = async {
+            let profile = Profile { key: None, ..load_profile()? };
+            let mut mirror = Mirror {
+                client: Client::new(&profile)?,
+                chain_id: profile.chain_id,
+                prefix: &options.prefix,
+                database: options.database.connect().await?,
+                table: &table,
+                has_progressed: &mut has_progressed,
+            };
+            mirror.update_table().await
+        }
+        .await;
+        if error.is::<TableConflict>() || !has_progressed && !is_temporary(&error) {
+            return Err(error);
+        }
+        let hint = match error.downcast_ref() {
+            Some(Error::Refused(Refusal::ChainMismatch(_))) => {
+                "; after a restore, replace the profile, and the sink reloads the table"
+            }
+            _ => "",
+        };
+        warn!("{error:#}{hint}; retrying");
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+fn is_temporary(error: &anyhow::Error) -> bool {
+    if let Some(error) = error.downcast_ref::<Error>() {
+        return matches!(error.get_code(), "unavailable" | "overloaded");
+    }
+    let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else {
+        return error.is::<tokio::time::error::Elapsed>() || error.is::<PositionMoved>();
+    };
+    // The classes of connections, timeouts, conflicts, resources and shutdowns.
+    let is_temporary_class = |code: &str| ["08", "25", "40", "53", "57"].contains(&&code[..2]);
+    let cause =
+        std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<io::Error>());
+    error.is_closed()
+        || error.code().is_some_and(|state| is_temporary_class(state.code()))
+        // A certificate that is refused is invalid data.
+        || cause.is_some_and(|cause| cause.kind() != io::ErrorKind::InvalidData)
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the table's position has moved back from height {0}, as after a failover of the database")]
+struct PositionMoved(leasehold_protocol::Height);
+
+/// One connection to the database, and one profile.
+struct Mirror<'a> {
+    client: Client,
+    chain_id: ChainId,
+    prefix: &'a str,
+    database: tokio_postgres::Client,
+    table: &'a Table,
+    has_progressed: &'a mut bool,
+}
+
+impl Mirror<'_> {
+    async fn update_table(&mut self) -> Result<Infallible> {
+        self.table.create_tables(&mut self.database).await?;
+        loop {
+            let mut stored = self.read_position().await?;
+            if let Some(position) = stored.filter(|position| position.chain_id == self.chain_id) {
+                let Err(error) = self.follow_changes(position).await;
+                let Some(&Error::Refused(Refusal::Gap { oldest })) = error.downcast_ref() else {
+                    return Err(error);
+                };
+                stored = self.read_position().await?;
+                if stored.is_some_and(|position| position.height.0 >= oldest) {
+                    continue;
+                }
+                warn!(
+                    "the archives have only the changes after height {oldest}; reloading the table"
+                );
+            }
+            self.load_records(stored).await?;
+        }
+    }
+
+    async fn read_position(&mut self) -> Result<Option<Position>> {
+        Ok(self.table.start_update(&mut self.database, UPDATE_IDLE_TIMEOUT).await?.position)
+    }
+
+    /// Replaces all rows in one transaction, unless another sink has moved on from `previous`.
+    async fn load_records(&mut self, previous: Option<Position>) -> Result<()> {
+        let mut feed = self.client.follow_changes(self.prefix, None);
+        let mut batch = feed.next_batch().await?;
+        let (chain_id, height) = (self.chain_id, batch.block.height);
+        if let Some(previous) = previous.filter(|previous| previous.chain_id != chain_id) {
+            let problem = format!(
+                "{} mirrors chain {}, and chain {chain_id} is no later restore",
+                self.table.records, previous.chain_id
+            );
+            let is_restore = height.0 / GENERATION_HEIGHTS > previous.height.0 / GENERATION_HEIGHTS;
+            ensure!(is_restore, TableConflict(problem));
+            warn!("chain {} was restored as {chain_id}; reloading the table", previous.chain_id);
+        }
+        let update = self.table.start_update(&mut self.database, LOAD_IDLE_TIMEOUT).await?;
+        if update.position != previous {
+            return Ok(());
+        }
+        info!("loading the records as of height {height}");
+        let (start_time, mut report_time, mut record_count) = (Instant::now(), Instant::now(), 0);
+        let compute_rate =
+            |count: usize| (count as f64 / start_time.elapsed().as_secs_f64()) as u64;
+        update.delete_records().await?;
+        loop {
+            update.copy_records(&batch.block).await?;
+            record_count += batch.block.changes.len();
+            if batch.is_complete {
+                break;
+            }
+            if report_time.elapsed() >= PROGRESS_INTERVAL {
+                report_time = Instant::now();
+                let last_key = batch.block.changes.last().map(|change| change.key.as_str());
+                info!(
+                    record_count,
+                    records_per_s = compute_rate(record_count),
+                    last_key,
+                    "loading"
+                );
+            }
+            batch = wait_for_batch(&mut feed).await?;
+        }
+        update.commit_position(Position { chain_id, height }).await?;
+        info!(record_count, records_per_s = compute_rate(record_count), "loaded the table");
+        *self.has_progressed = true;
+        Ok(())
+    }
+
+    /// The blocks that arrive together share a transaction, so that the sink catches up quickly.
+    async fn follow_changes(&mut self, mut position: Position) -> Result<Infallible> {
+        info!("following the changes after height {}", position.height);
+        let mut feed = self.client.follow_changes(self.prefix, Some(position.height));
+        loop {
+            let first = feed.next_batch().await?;
+            let update = self.table.start_update(&mut self.database, UPDATE_IDLE_TIMEOUT).await?;
+            let is_continued = |stored: &Position| {
+                stored.chain_id == position.chain_id && stored.height >= position.height
+            };
+            let Some(stored) = update.position.filter(is_continued) else {
+                bail!(PositionMoved(position.height));
+            };
+            let others = std::iter::from_fn(|| feed.take_received_batch());
+            for ChangeBatch { block, .. } in [first].into_iter().chain(others) {
+                // Another sink may have applied it.
+                if block.height > stored.height {
+                    update.apply_block(&block).await?;
+                }
+                position.height = block.height;
+            }
+            if position.height > stored.height {
+                update.commit_position(position).await?;
+            }
+            *self.has_progressed = true;
+        }
+    }
+}
+
+/// Outlasts an outage of all archives, after which the load would otherwise start again.
+async fn wait_for_batch(feed: &mut ChangeFeed) -> Result<ChangeBatch> {
+    loop {
+        match feed.next_batch().await {
+            Err(error @ Error::Refused(Refusal::Unavailable(_))) => warn!("{error}; retrying"),
+            result => return Ok(result?),
+        }
+    }
+}
