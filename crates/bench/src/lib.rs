@@ -7,6 +7,7 @@
 mod audit;
 mod clock;
 mod distributed;
+mod feed;
 mod generator;
 mod history;
 mod local;

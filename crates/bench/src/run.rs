@@ -16,6 +16,7 @@ use leasehold_protocol::SigningKey;
 
 use crate::audit::audit_ledger;
 use crate::clock::Clock;
+use crate::feed::run_feed;
 use crate::generator::run_generator;
 use crate::history::{HISTORY_VERSION, HistoryHeader};
 use crate::meter::Meter;
@@ -175,7 +176,8 @@ impl Run {
         !self.is_over()
     }
 
-    /// Runs this process's shards to their end. The first shard's process also audits the ledger.
+    /// Runs this process's shards to their end. The first shard's process also audits the ledger,
+    /// and consumes the feed.
     pub fn execute_shards(&self, options: &RunOptions) -> Result<()> {
         thread::scope(|scope| {
             let audit = (self.environment.shards.start == 0).then(|| {
@@ -183,6 +185,8 @@ impl Run {
                     create_runtime()?.block_on(audit_ledger(self))
                 })
             });
+            let has_feed = audit.is_some() && self.plan.scenario.feed.consumer_count > 0;
+            let feed = has_feed.then(|| self.spawn_thread(scope, "feed".into(), || run_feed(self)));
             let progress = self.spawn_thread(scope, "progress".into(), || {
                 create_runtime()?.block_on(supervise_run(self, options.shows_progress))
             });
@@ -201,7 +205,7 @@ impl Run {
             }
             let result = self.join_threads(threads);
             self.is_finished.store(true, Ordering::SeqCst);
-            result.and(self.join_threads(audit.into_iter().chain([progress]).collect()))
+            result.and(self.join_threads(audit.into_iter().chain(feed).chain([progress]).collect()))
         })?;
         ensure!(!self.is_aborted.load(Ordering::SeqCst), "the run was interrupted");
         Ok(())

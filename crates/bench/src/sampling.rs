@@ -18,6 +18,7 @@ pub enum Purpose {
     Traffic,
     Choices,
     Visitors,
+    FeedSamples,
 }
 
 pub fn create_generator(seed: u64, purpose: Purpose, index: u64) -> SmallRng {

@@ -31,6 +31,8 @@ pub enum ViolationKind {
     BlockSpacing,
     /// A node's final state differs from the model or from another node's.
     FinalState,
+    /// P8: a consumer has missed or repeated a change, or its mirror differs from the ledger.
+    WrongFeed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -97,6 +97,37 @@ fn every_fault_keeps_the_promises_with_tls() {
 }
 
 #[test]
+fn consumers_mirror_the_ledger_across_a_stop_and_faults_of_archives() {
+    let text = r#"
+        name = "feed"
+        seed = 1
+        warmup_s = 6
+        duration_s = 20
+        drain_s = 60
+        cluster = { archive_count = 2, ledger_record_count = 20000 }
+        match_group = [
+            { count = 100, lifetime_s = [2, 12], record_count = [5, 20], private_fraction = 0.3 },
+            { count = 30, lifetime_s = [2, 12], record_count = [5, 20], live_unit_count = 4, standby = true },
+            { count = 30, lifetime_s = [2, 12], record_count = [5, 20], replay = true },
+            { count = 10, lifetime_s = [2, 12], record_count = [5, 20], client = "program" },
+        ]
+        writers = { writes_per_s = 100, skew = 1.1, delegated_fraction = 0.2 }
+        visitors = { joins_per_s = 5, stay_s = 2 }
+        feed = { consumer_count = 3 }
+        event = [
+            { at_s = 1, action = "stop_feed", duration_s = 8 },
+            { at_s = 2, action = "kill", target = "executor_busiest", duration_s = 2 },
+            { at_s = 3, action = "wipe", target = "archive_random", duration_s = 1 },
+            { at_s = 14, action = "pause", target = "archive_random", duration_s = 3 },
+        ]
+        expect = { max_violations = 0, min_feed_lag_p99_s = 0, max_feed_catch_up_s = 60 }
+    "#;
+    let counters = &run_scenario(text)["details"]["counters"];
+    assert!(get_number(&counters["feed_changes"]) > 3.0 * 22_000.0, "{counters}");
+    assert!(get_number(&counters["feed_records_compared"]) > 3.0 * 40_000.0, "{counters}");
+}
+
+#[test]
 fn resume_time_does_not_wait_for_the_next_tick() {
     // Nearly every next tick is after the run, which would make `resume_s` infinite or unmeasured.
     let text = r#"

@@ -122,6 +122,11 @@ impl Core {
         self.context.ledger.nodes.estimate_height(now)
     }
 
+    /// Returns which of the archives gets the next query for history, while it is healthy.
+    pub fn get_archive_index(&self) -> usize {
+        self.context.ledger.nodes.get_next_offset(Pool::Archives)
+    }
+
     /// Whether it needs its timer although no call and no handle is open.
     pub fn has_background_work(&self) -> bool {
         !self.orphans.is_empty()

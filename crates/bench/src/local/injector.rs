@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use leasehold_checker::Nanos;
 use leasehold_cluster::{Cluster, Endpoint, NodeId, Partition};
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{LeaseInfo, parse_address_host};
+use leasehold_protocol::{LeaseInfo, NodeStatus, parse_address_host};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -68,7 +68,8 @@ fn iterate_ledgers(nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
 impl Injector<'_> {
     fn copy_data_directories(&self) -> Result<()> {
         self.run.sleep_until(self.run.plan.timeline.window.start / 2);
-        list_voters().try_for_each(|node| self.cluster.copy_data_dir(node))
+        let mut nodes = list_voters().chain(self.cluster.list_archives());
+        nodes.try_for_each(|node| self.cluster.copy_data_dir(node))
     }
 
     fn poll_leases(&self) {
@@ -105,12 +106,22 @@ impl Injector<'_> {
         };
         let voters = list_names(list_voters().collect());
         let executors = list_names(self.cluster.list_executors().collect());
+        let archives = list_names(self.cluster.list_archives().collect());
         let (action, is_outage, start) =
             (event.action, target == Target::LedgerAll, self.run.clock.read());
         let index = {
             let mut faults = lock(&self.run.faults);
             let (end, recovered_at) = (Nanos::MAX, Nanos::MAX);
-            faults.push(Fault { action, executors, voters, is_outage, start, end, recovered_at });
+            faults.push(Fault {
+                action,
+                executors,
+                voters,
+                archives,
+                is_outage,
+                start,
+                end,
+                recovered_at,
+            });
             faults.len() - 1
         };
         let partitions = self.begin_fault(action, target, &nodes).and_then(|partitions| {
@@ -155,6 +166,11 @@ impl Injector<'_> {
                 executors
             }
             Target::ExecutorAll => self.cluster.list_executors().collect(),
+            Target::ArchiveRandom => {
+                let mut archives: Vec<_> = self.cluster.list_archives().collect();
+                archives.shuffle(random);
+                archives
+            }
             Target::Zone => {
                 let (leader, nodes) = (self.find_leader()?, self.cluster.list_nodes().iter());
                 let zone = &self.cluster.get_node(leader).zone;
@@ -261,9 +277,13 @@ impl Injector<'_> {
 
     fn wait_for_recovery(&self, node: NodeId) {
         let deadline = self.run.clock.read() + RECOVERY_TIMEOUT;
-        while self.cluster.wait_until_serving(node, Duration::from_secs(1)).is_err()
-            && !self.run.is_over()
-        {
+        let has_recovered = || {
+            let serves_history =
+                |status: NodeStatus| status.archive.is_none_or(|archive| archive.is_serving);
+            self.cluster.wait_until_serving(node, Duration::from_secs(1)).is_ok()
+                && self.cluster.get_status(node).is_ok_and(serves_history)
+        };
+        while !has_recovered() && self.run.sleep_until(self.run.clock.read() + SECOND / 20) {
             if self.run.clock.read() > deadline {
                 return lock(&self.run.partial)
                     .add_failure(format!("{node} did not recover from its fault"));

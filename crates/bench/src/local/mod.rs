@@ -172,6 +172,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
         zones: (1..=settings.zone_count).map(|number| format!("zone-{number}")).collect(),
         executor_cores: local.executor_cores.clone(),
         replica_count: settings.replica_count,
+        archive_count: settings.archive_count,
         parameters: settings.to_parameters(),
         checkpoint_models: settings.checkpoint_models,
         principals,

@@ -25,6 +25,7 @@ pub struct Fault {
     pub action: Action,
     pub executors: Vec<String>,
     pub voters: Vec<String>,
+    pub archives: Vec<String>,
     /// The target was `ledger_all`.
     pub is_outage: bool,
     pub start: Nanos,
@@ -72,7 +73,16 @@ pub fn load_faults(path: &Path, run_start_unix_s: f64) -> Result<Vec<Fault>, Con
         let end = start.saturating_add(to_nanos(fault.duration_s));
         let NamedFault { action, executors, voters, .. } = fault;
         let is_outage = voters.len() >= VOTER_COUNT;
-        Fault { action, executors, voters, is_outage, start, end, recovered_at: end }
+        Fault {
+            action,
+            executors,
+            voters,
+            archives: Vec::new(),
+            is_outage,
+            start,
+            end,
+            recovered_at: end,
+        }
     };
     Ok(file.fault.into_iter().map(convert).collect())
 }

@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 31] = [
+pub const MEASURED_NAMES: [&str; 33] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -40,6 +40,8 @@ pub const MEASURED_NAMES: [&str; 31] = [
     "join_p99_s",
     "leave_p99_s",
     "tick_delivery_p99_ms",
+    "feed_lag_p99_s",
+    "feed_catch_up_s",
     "writable_s",
     "resume_s",
     "lost_ticks",
@@ -162,6 +164,12 @@ fn compute_measured(
         has_visitors.then(|| get_quantile(Metric::Join, 0.99)),
         has_visitors.then(|| get_quantile(Metric::Leave, 0.99)),
         Some(1e3 * get_quantile(Metric::TickDelivery, 0.99)),
+        totals
+            .samples
+            .0
+            .contains_key(&Metric::FeedLag)
+            .then(|| get_quantile(Metric::FeedLag, 0.99)),
+        totals.samples.0.get(&Metric::FeedCatchUp).map(|samples| to_seconds(samples.maximum)),
         Some(to_seconds(totals.worst_writable)),
         Some(to_seconds(totals.worst_resume)),
         Some(totals.lost_ticks as f64),

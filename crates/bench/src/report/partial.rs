@@ -27,6 +27,10 @@ pub enum Metric {
     Pause,
     /// From when a program's tick was due until a player received it.
     TickDelivery,
+    /// From a block's seal until a consumer had its changes.
+    FeedLag,
+    /// From the end of a `stop_feed` until a consumer was current.
+    FeedCatchUp,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

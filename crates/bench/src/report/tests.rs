@@ -20,7 +20,16 @@ fn load_scenario(extra: &str) -> Result<Scenario, String> {
 fn create_fault(action: Action, start_s: f64, duration_s: f64) -> Fault {
     let (start, end) = (to_nanos(start_s), to_nanos(start_s + duration_s));
     let executors = vec![EXECUTOR.to_owned()];
-    Fault { action, executors, voters: Vec::new(), is_outage: false, start, end, recovered_at: end }
+    Fault {
+        action,
+        executors,
+        voters: Vec::new(),
+        archives: Vec::new(),
+        is_outage: false,
+        start,
+        end,
+        recovered_at: end,
+    }
 }
 
 fn create_outage(start_s: f64, duration_s: f64) -> Fault {

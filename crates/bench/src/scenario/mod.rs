@@ -34,6 +34,8 @@ pub struct Scenario {
     pub writers: Writers,
     #[serde(default)]
     pub visitors: VisitorSettings,
+    #[serde(default)]
+    pub feed: FeedSettings,
     #[serde(default, rename = "event")]
     pub events: Vec<ScenarioEvent>,
     pub random_faults: Option<RandomFaults>,
@@ -50,6 +52,7 @@ pub struct ClusterSettings {
     pub zone_count: usize,
     pub executor_skew: f64,
     pub replica_count: usize,
+    pub archive_count: usize,
     pub ledger_record_count: u64,
     pub writes_per_s: u32,
     pub max_write_bytes: u32,
@@ -68,6 +71,7 @@ impl Default for ClusterSettings {
             zone_count: 1,
             executor_skew: 0.0,
             replica_count: 0,
+            archive_count: 0,
             ledger_record_count: 0,
             writes_per_s: budget.writes_per_s,
             max_write_bytes: budget.max_write_bytes,
@@ -245,6 +249,12 @@ impl Default for VisitorSettings {
     }
 }
 
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FeedSettings {
+    pub consumer_count: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ScenarioEvent {
@@ -278,11 +288,19 @@ pub enum Action {
     EndMatches,
     AddReads,
     AddWrites,
+    StopFeed,
 }
 
 impl Action {
     pub fn is_fault(self) -> bool {
-        !matches!(self, Self::StartMatches | Self::EndMatches | Self::AddReads | Self::AddWrites)
+        !matches!(
+            self,
+            Self::StartMatches
+                | Self::EndMatches
+                | Self::AddReads
+                | Self::AddWrites
+                | Self::StopFeed
+        )
     }
 
     /// Whether it cuts each link of its target, in one direction or in both.
@@ -310,11 +328,19 @@ pub enum Target {
     ExecutorAll,
     /// Every node in the leader's zone.
     Zone,
+    ArchiveRandom,
 }
 
 impl Target {
     pub fn has_ledger_nodes(self) -> bool {
-        matches!(self, Self::LedgerLeader | Self::LedgerFollower | Self::LedgerAll | Self::Zone)
+        matches!(
+            self,
+            Self::LedgerLeader
+                | Self::LedgerFollower
+                | Self::LedgerAll
+                | Self::Zone
+                | Self::ArchiveRandom
+        )
     }
 
     pub fn has_executors(self) -> bool {

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
 use leasehold_checker::ClientShape;
-use leasehold_cluster::{MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
+use leasehold_cluster::{MAX_ARCHIVE_COUNT, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
 use leasehold_config::InvalidKey;
 use leasehold_protocol::limits::{
     MAX_RECORD_BYTES, MAX_RECORDS, MAX_RECOVERY_TIMEOUT, MAX_WEIGHT, VOTER_COUNT,
@@ -22,6 +22,7 @@ const FRACTION: RangeInclusive<f64> = 0.0..=1.0;
 const SKEW: RangeInclusive<f64> = 0.0..=20.0;
 const RATE: RangeInclusive<f64> = 0.0..=10_000_000.0;
 const MAX_COUNT: u32 = 10_000_000;
+const MAX_CONSUMER_COUNT: u32 = 256;
 const MAX_GROUP_COUNT: usize = 99;
 const MIN_FAULT_ZONE_COUNT: usize = 3;
 
@@ -72,6 +73,12 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
     root.check_value("cluster.zone_count", cluster.zone_count, 1..=VOTER_COUNT)?;
     root.check_value("cluster.executor_skew", cluster.executor_skew, SKEW)?;
     root.check_value("cluster.replica_count", cluster.replica_count, 0..=MAX_REPLICA_COUNT)?;
+    root.check_value("cluster.archive_count", cluster.archive_count, 0..=MAX_ARCHIVE_COUNT)?;
+    root.check_value("feed.consumer_count", scenario.feed.consumer_count, 0..=MAX_CONSUMER_COUNT)?;
+    if scenario.feed.consumer_count > 0 && cluster.archive_count == 0 {
+        return root
+            .refuse("feed.consumer_count", "a consumer needs cluster.archive_count above 0");
+    }
     root.check_value("cluster.ledger_record_count", cluster.ledger_record_count, 0..=1 << 31)?;
     cluster.to_parameters().validate().or_else(|error| root.refuse("cluster", error))?;
     root.check_value("readers.reads_per_s", readers.reads_per_s, RATE)?;
@@ -179,6 +186,10 @@ fn validate_event(
     match (event.action.is_fault(), event.target) {
         (true, None) => table.refuse("action", "a fault needs a target"),
         (false, Some(_)) => table.refuse("target", "a load action has no target"),
+        (false, None) if event.action == Action::StopFeed => match scenario.feed.consumer_count {
+            0 => table.refuse("action", "the action needs feed.consumer_count above 0"),
+            _ => Ok(()),
+        },
         (false, None) if event.action != Action::AddWrites && scenario.match_groups.is_empty() => {
             table.refuse("action", "the action needs a match_group")
         }
@@ -197,6 +208,14 @@ fn validate_event(
         (true, Some(Target::LedgerLeader)) => table.check_value("count", event.count, 1..=1),
         (true, Some(Target::LedgerFollower)) => {
             table.check_value("count", event.count, 1..=if loses_disk { 2 } else { 4 })
+        }
+        (true, Some(Target::ArchiveRandom)) => {
+            // History is lost with the disks of all archives.
+            let max_count = scenario.cluster.archive_count.saturating_sub(loses_disk.into());
+            if event.count as usize <= max_count {
+                return Ok(());
+            }
+            table.refuse("target", format!("cluster.archive_count allows {max_count} such faults"))
         }
         (true, Some(_)) => {
             table.check_value("count", event.count, 1..=scenario.cluster.executor_count as u32)

@@ -115,6 +115,10 @@ impl Nodes {
         }
     }
 
+    pub fn get_next_offset(&self, pool: Pool) -> usize {
+        self.next_offsets[pool as usize].checked_rem(self.get_indexes(pool).len()).unwrap_or(0)
+    }
+
     pub fn get_height(&self) -> Height {
         self.height
     }

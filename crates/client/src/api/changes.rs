@@ -85,6 +85,11 @@ impl ChangeFeed {
         }
     }
 
+    /// Returns the position in the profile's `archives` of the one that the client asks first.
+    pub fn get_archive_index(&self) -> usize {
+        self.client.driver.update_core(|core, _| core.get_archive_index())
+    }
+
     /// Returns the next batch if it arrived together with the previous one.
     pub fn take_received_batch(&mut self) -> Option<ChangeBatch> {
         self.cursor.take_batch()
