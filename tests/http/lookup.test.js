@@ -21,6 +21,7 @@ test("says why a record is locked, and shows markup as text", async () => {
   await page.waitForText("#lookup-result p", /The match <b>match<\/b> of \w+ locks .* in 30 min/);
   const cells = await page.locator("#lookup-result td").allTextContents();
   assert.deepEqual(cells.slice(0, 3), [KEY, String(game.number), VALUE]);
+  await page.waitForText("#lookup-result .note", "history needs an archive");
   assert.match(await getProperty("Ends"), /^in 30 min \(height/);
   assert.match(await getProperty("Checkpoint"), /^sequence 0, \d+ s ago/);
   await page.click('#lookup-result [data-key="Owner"] a');

@@ -22,7 +22,7 @@ check_monitoring() {
     prometheus --config.file=deployment/monitoring/prometheus.yml \
         --web.listen-address=127.0.0.1:9090 &>prometheus.log &
     local pid=$! deadline_s=$((SECONDS + 60)) metric
-    until query_prometheus 'count(up == 1) == 9'; do
+    until query_prometheus 'count(up == 1) == 11'; do
         ((SECONDS < deadline_s))
         sleep 0.5
     done
@@ -77,7 +77,7 @@ check_public_certificates() {
 }
 
 cp "$binary" bin/leasehold
-for host in ledger-{1..6} game-{a,b,c} replica-1; do
+for host in ledger-{1..6} game-{a,b,c} replica-1 archive-{1,2}; do
     start_host "$host.example.net"
 done
 
@@ -109,6 +109,8 @@ follow_section "Add a read replica"
 follow_section "Back up" | tee backup.log
 follow_section "Remove a read replica"
 check_load
+# The archives have kept the first write through the restarts.
+[[ $(leasehold history --integer wallet/ann --json | jq -r '.changes[].integer') == 100 ]]
 
 destroy_host ledger-4.example.net
 follow_section "Replace a ledger machine under another name"
@@ -131,6 +133,7 @@ done
 expect_failure unauthorized leasehold put match/1 1 --profile deployment/profiles/game/profile.toml
 expect_failure chain leasehold backup refused --profile old-chain-profiles/admin/profile.toml
 leasehold put wallet/ann 1 --profile deployment/profiles/game/profile.toml
+[[ $(leasehold history wallet/ann --json | jq -r '.changes[].value | @base64d') == 1 ]]
 
 issue_public_certificates 1
 follow_section "Serve your own certificates"

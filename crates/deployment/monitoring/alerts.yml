@@ -138,6 +138,31 @@ groups:
         annotations:
           summary: "Only {{ $value }} of 5 voters are current. Do not restart another."
 
+      # A voter keeps 16 GiB of log for it by default, which is about half an hour of full blocks.
+      - alert: LeaseholdArchiveBehind
+        expr: >-
+          max by (job) (leasehold_unarchived_entries) > 750
+          or min by (job) (leasehold_archive_serving) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An archive is down, loading, or over 5 minutes behind.
+
+      - alert: LeaseholdHistoryUnavailable
+        expr: >-
+          count by (job) (up{job="leasehold", kind="archive"})
+          unless count by (job) (leasehold_archive_serving == 1 and changes(leasehold_archive_height[20s]) > 0)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No archive serves new changes, so their consumers wait.
+
+      - alert: LeaseholdHistoryShortened
+        expr: leasehold_archive_gap == 1 or leasehold_archive_block_gap == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has fewer changes or blocks than its retention asks for."
+
       # A repair can take less than a scrape interval, so the counter keeps the alert for an hour.
       - alert: LeaseholdNodeDiverged
         expr: leasehold_ledger_diverged == 1 or increase(leasehold_ledger_divergences_total[1h]) > 0

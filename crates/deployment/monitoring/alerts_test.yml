@@ -162,3 +162,23 @@ tests:
       - { expr: 'count(ALERTS{alertname="LeaseholdUpgradeUnfinished", alertstate="firing"})', eval_time: 24h50m, exp_samples: [] }
       - { expr: 'count(ALERTS{alertname="LeaseholdUpgradeUnfinished", alertstate="firing"})', eval_time: 25h10m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: 'count(ALERTS{alertname="LeaseholdUpgradeUnfinished", alertstate="firing"})', eval_time: 26h10m, exp_samples: [] }
+
+  # Archive a fails at 2m, and b stalls at 10m, when it also drops changes at its byte limit.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", instance="a", kind="archive"}', values: 1x23 0x200 }
+      - { series: 'leasehold_archive_serving{job="leasehold", instance="a"}', values: 1x23 stale }
+      - { series: 'leasehold_archive_height{job="leasehold", instance="a"}', values: 0+12x23 stale }
+      - { series: 'up{job="leasehold", instance="b", kind="archive"}', values: 1x224 }
+      - { series: 'leasehold_archive_serving{job="leasehold", instance="b"}', values: 1x224 }
+      - { series: 'leasehold_archive_height{job="leasehold", instance="b"}', values: 0+12x119 1440x104 }
+      - { series: 'leasehold_archive_gap{job="leasehold", instance="b"}', values: 0x119 1x104 }
+      - { series: 'leasehold_unarchived_entries{job="leasehold", instance="c"}', values: 3x23 3+12x200 }
+    promql_expr_test:
+      - { expr: 'count by (alertname) (ALERTS{alertname=~".*(Archive|History).*", alertstate="firing"})', eval_time: 9m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertname=~".*(Archive|History).*", alertstate="firing"})'
+        eval_time: 13m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="LeaseholdHistoryUnavailable"}', value: 1 }
+          - { labels: '{alertname="LeaseholdHistoryShortened"}', value: 1 }

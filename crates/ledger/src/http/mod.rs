@@ -61,10 +61,12 @@ pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
         .build()?;
     let _context = runtime.enter();
     let mut listener = node.get_config().bind_http_listener()?;
-    let voters = voters::VoterCache::new(node.get_config().create_peer_connector()?);
+    let connector = node.get_config().create_peer_connector()?;
+    let archives = dashboard::ArchiveLink::new(connector.clone());
+    let voters = voters::VoterCache::new(connector);
     let server = Server::new(node)?;
     runtime.spawn(activity::record_activity(server.clone()));
-    let router = create_router(server).layer(Extension(voters));
+    let router = create_router(server).layer(Extension(voters)).layer(Extension(archives));
     let large_inputs = Arc::new(Semaphore::new(connection::MAX_LARGE_INPUTS));
     runtime.spawn(async move {
         loop {

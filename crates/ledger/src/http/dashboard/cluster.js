@@ -6,14 +6,16 @@ const REQUEST_TIMEOUT_MS = 4000;
 /** Ten seconds. */
 const RATE_BLOCKS = 25;
 
-export async function fetchJson(path, parameters = {}) {
-  const response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
+export async function fetchPath(path, parameters = {}) {
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, {
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
   return body;
 }
+
+export const fetchJson = (path, parameters) => fetchPath(`v1/${path}`, parameters);
 
 /** Reads the node's own state, which also works while it is cut off from the leader. */
 export const fetchLocally = (path, parameters) => fetchJson(path, { ...parameters, min_height: 0 });

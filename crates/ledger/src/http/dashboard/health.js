@@ -11,6 +11,12 @@ import {
 
 const VOTER_COUNT = 5;
 const QUORUM = 3;
+/** The first index of each kind of node, in descending order. */
+const NODE_KINDS = [
+  [1000, "archive"],
+  [VOTER_COUNT, "replica"],
+  [0, "ledger"],
+];
 /** The statuses of one refresh may be a second apart. */
 const MAX_HEIGHT_DIFFERENCE = 8;
 const MAX_BLOCK_AGE_MS = 4000;
@@ -63,16 +69,17 @@ export function findLeader(voters) {
 
 /** A node that does not answer is named as `leasehold init` and `leasehold dev` name it. */
 export function formatNodeName({ status, index }) {
-  const isVoter = index < VOTER_COUNT;
-  return status?.name ?? (isVoter ? `ledger-${index + 1}` : `replica-${index + 1 - VOTER_COUNT}`);
+  const [firstIndex, kind] = NODE_KINDS.find(([first]) => index >= first);
+  return status?.name ?? `${kind}-${index - firstIndex + 1}`;
 }
 
-/** Returns what keeps a voter or a replica from having the next block, or null. */
+/** Returns what keeps a ledger node from having the next block, or null. */
 export function findNodeProblem({ status }, voters) {
   if (!status) return "unreachable";
   if (["diverged", "disputed"].includes(status.agreement)) return status.agreement;
   if (status.role === "recovering") return "recovering";
-  const blockCount = findGreatestHeight(voters) - status.height;
+  if (status.archive && !status.archive.is_serving) return "loading its history";
+  const blockCount = findGreatestHeight(voters) - (status.archive?.height ?? status.height);
   if (blockCount > MAX_HEIGHT_DIFFERENCE) return `${formatCount(blockCount)} blocks behind`;
   return status.leader === null && findLeader(voters) ? "cut off from the leader" : null;
 }
@@ -88,7 +95,7 @@ export function findStaleCause({ status, voters }, ageMs) {
 }
 
 /** A problem is a level and a sentence. */
-export function* iterateNodeProblems({ voters, replicas }) {
+export function* iterateNodeProblems({ voters, replicas, archives }) {
   const describeProblems = (nodes) =>
     nodes.flatMap((node) => {
       const problem = findNodeProblem(node, voters);
@@ -102,8 +109,13 @@ export function* iterateNodeProblems({ voters, replicas }) {
     yield ["critical", `${summary} One more failure stops the ledger.`];
   else if (descriptions.length > 0) yield ["warning", summary];
   if (currentCount >= QUORUM && !findLeader(voters)) yield ["critical", "No voter is the leader."];
-  const replicaProblems = describeProblems(replicas);
+  const replicaProblems = describeProblems([...replicas, ...archives]);
   if (replicaProblems.length > 0) yield ["warning", `${listNames(replicaProblems)}.`];
+  if (archives.length > 0 && describeProblems(archives).length === archives.length)
+    yield ["critical", "No archive is current, so the consumers of changes wait."];
+  const withGaps = archives.filter(({ status }) => status?.archive?.has_gap).map(formatNodeName);
+  if (withGaps.length > 0)
+    yield ["warning", `History is shorter than its retention: ${listNames(withGaps)}.`];
 }
 
 export function* iterateChainProblems(chain) {

@@ -21,6 +21,7 @@ import {
   formatName,
   formatQuantity,
 } from "./format.js";
+import { describeHistory } from "./history.js";
 import { formatRelativeTime } from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -222,7 +223,7 @@ function fetchOptional(path, query) {
 }
 
 /** With `omitsAbsent`, returns nothing for a key that has no value, credit or delegation. */
-async function lookUpRecord(context, { record: key }, omitsAbsent = false) {
+async function describeRecord(context, key, omitsAbsent) {
   const { height, records } = await fetchLocally("records", { key });
   const [{ delegation: number, value, held_credit: heldCredit }] = records;
   const creditNote = await describeHold(context, records[0], height);
@@ -253,6 +254,11 @@ async function lookUpRecord(context, { record: key }, omitsAbsent = false) {
     createElement("p", {}, explanation, creditNote),
     describeDelegation(context, delegation),
   ];
+}
+
+async function lookUpRecord(context, { record: key, after }, omitsAbsent = false) {
+  const parts = await describeRecord(context, key, omitsAbsent);
+  return parts.length > 0 ? [...parts, await describeHistory(context, key, after)] : [];
 }
 
 async function lookUpPrefix(_, query) {

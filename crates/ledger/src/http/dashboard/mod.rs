@@ -1,8 +1,15 @@
-//! The dashboard's static files.
+//! The dashboard's static files, and the one request that only it makes.
+
+mod history;
+
+use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
+pub(super) use history::ArchiveLink;
+
+use super::server::Server;
 
 /// Forbids inline scripts, other origins, and every DOM method that parses a string as markup.
 const SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
@@ -20,13 +27,15 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/dom.js", SCRIPT, include_str!("dom.js")),
     ("/format.js", SCRIPT, include_str!("format.js")),
     ("/health.js", SCRIPT, include_str!("health.js")),
+    ("/history.js", SCRIPT, include_str!("history.js")),
     ("/lookup.js", SCRIPT, include_str!("lookup.js")),
     ("/timeline.js", SCRIPT, include_str!("timeline.js")),
     ("/panels.js", SCRIPT, include_str!("panels.js")),
 ];
 
-pub(super) fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.iter().fold(Router::new(), |router, &(path, content_type, content)| {
+pub(super) fn create_router() -> Router<Arc<Server>> {
+    let router = Router::new().route("/history.json", get(history::get_history));
+    FILES.iter().fold(router, |router, &(path, content_type, content)| {
         let headers = [
             (CONTENT_TYPE, content_type),
             (CONTENT_SECURITY_POLICY, SECURITY_POLICY),

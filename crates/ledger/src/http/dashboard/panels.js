@@ -45,7 +45,7 @@ function createShortTable(headings, items, createRow, emptyText) {
   ];
 }
 
-export function renderNodes({ status, voters, replicas }) {
+export function renderNodes({ status, voters, replicas, archives }) {
   updateElement("node", `${status.name} · ${status.role} · term ${status.term}`);
   const leader = findLeader(voters);
   updateElement("leader", leader?.name ?? "none");
@@ -67,7 +67,11 @@ export function renderNodes({ status, voters, replicas }) {
         node.address,
       ];
     });
-  const rows = [...createRows(voters, "follower"), ...createRows(replicas, "replica")];
+  const rows = [
+    ...createRows(voters, "follower"),
+    ...createRows(replicas, "replica"),
+    ...createRows(archives, "archive"),
+  ];
   updateElement("voters", createTable(["Node", "State", "Height", "Address"], rows));
 }
 
