@@ -84,6 +84,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 
 ## SDKs and pages
 
+- [Consumers of settled changes](feed-consumers.md)
 - [One SDK core, and what it does about bad links](sdk-core.md)
 - [One ABI for every SDK](sdk-abi.md)
 - [What the SDKs assume about their host](sdk-hosts.md)

@@ -29,6 +29,10 @@ function buildTransaction(operations) {
 const formatValue = (value) => (value ? Buffer.from(value).toString("hex") : "-");
 const formatState = (state) => [state.sequence, ...state.values.map(formatValue)];
 
+const parseHeight = (word) => (word === "-" ? undefined : Number(word));
+const formatChange = ({ key, value, version, cause, delegation, heldCredit }) =>
+  [key, formatValue(value), version ?? "-", cause, delegation ?? "-", heldCredit].join(":");
+
 function addHandle(name, game) {
   const emitter = new EventEmitter();
   handles.set(name, { game, events: on(emitter, "event") });
@@ -60,6 +64,19 @@ const CLIENT_COMMANDS = {
       if (name !== expectedName) continue;
       return [outcome.type, outcome.type === "finished" ? formatValue(outcome.value) : ""];
     }
+  },
+  async changes(prefix, after, lastHeight) {
+    const words = [];
+    for await (const { height, changes } of client.followChanges(prefix, parseHeight(after))) {
+      words.push(...changes.map(formatChange));
+      if (height !== null && height >= Number(lastHeight)) return words;
+    }
+  },
+  async history(key, after) {
+    const words = [];
+    for await (const change of client.readHistory(key, parseHeight(after)))
+      words.push(formatChange(change));
+    return words;
   },
   async delegate(handle, name, keys, optionList, ...operations) {
     const options = Object.fromEntries(optionList.split(",").map((text) => text.split("=")));

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::future::IntoFuture;
 use std::time::Duration;
 
-use leasehold_client::protocol::{EndReason, Outcome, ProgramChange};
+use leasehold_client::protocol::{ChangeBlock, EndReason, Height, Outcome, ProgramChange};
 use leasehold_client::{
     Applied, Client, Delegation, Event, EventStream, HandleBuilder, Recipients, Result, Rule,
     State, TokenOptions, Transaction,
@@ -96,6 +96,25 @@ impl Adapter {
                         });
                     }
                 }
+            }
+            ["changes", prefix, after, last_height] => {
+                let mut feed = client.follow_changes(prefix, parse_height(after));
+                let (mut blocks, mut height) = (Vec::new(), None);
+                while height < parse_height(last_height) {
+                    let batch = feed.next_batch().await?;
+                    height = batch.get_resume_height();
+                    blocks.push(batch.block);
+                }
+                Ok(format_changes(&blocks))
+            }
+            ["history", key, after] => {
+                let mut page = client.read_history(key, parse_height(after)).await?;
+                let mut blocks = page.blocks;
+                while page.next_after.is_some() {
+                    page = client.read_history(key, page.next_after).await?;
+                    blocks.append(&mut page.blocks);
+                }
+                Ok(format_changes(&blocks))
             }
             ["delegate", handle, name, keys, options, ref operations @ ..] => {
                 let builder = client.delegate(name).keys(keys.split(','));
@@ -327,4 +346,19 @@ fn format_values<'a>(values: impl IntoIterator<Item = Option<&'a [u8]>>) -> Stri
 
 fn format_state(state: &State) -> String {
     format!("{} {}", state.sequence, format_values(state.values.iter()))
+}
+
+fn parse_height(word: &str) -> Option<Height> {
+    (word != "-").then(|| Height(parse_word(word)))
+}
+
+fn format_changes(blocks: &[ChangeBlock]) -> String {
+    let words = blocks.iter().flat_map(|block| &block.changes).map(|change| {
+        let value = format_values([change.value.as_deref()]);
+        let version = change.version.map_or("-".to_owned(), |version| version.to_string());
+        let lock = change.delegation.map_or("-".to_owned(), |number| number.to_string());
+        let (key, cause) = (&change.key, change.cause.get_name());
+        format!("{key}:{value}:{version}:{cause}:{lock}:{}", change.held_credit)
+    });
+    words.collect::<Vec<_>>().join(" ")
 }

@@ -36,6 +36,7 @@ export function replaceInFile(path, pattern, replacement) {
  * @typedef {object} ClusterOptions
  * @property {number} [executorCount] Defaults to that of `leasehold dev`.
  * @property {number} [replicaCount]
+ * @property {number} [archiveCount]
  * @property {string | string[]} [regions]
  * @property {object} [genesis] Parameters of genesis.toml. If it is set, even to `{}`, the chain starts on empty disks.
  *   Otherwise it continues the blocks of `leasehold dev`.
@@ -83,7 +84,7 @@ export class Cluster {
     return cluster;
   }
 
-  static async #launch({ executorCount, replicaCount, regions, mtu, bridge }) {
+  static async #launch({ executorCount, replicaCount, archiveCount, regions, mtu, bridge }) {
     const cluster = new Cluster();
     const { LOG_DIRECTORY } = process.env;
     if (LOG_DIRECTORY)
@@ -92,7 +93,12 @@ export class Cluster {
       );
     if (mtu) runShell(`ip link set lo mtu ${mtu}`);
     if (bridge) cluster.bridge = new Bridge(cluster, bridge.maxSendBufferBytes);
-    const options = Object.entries({ executors: executorCount, replicas: replicaCount, regions })
+    const options = Object.entries({
+      executors: executorCount,
+      replicas: replicaCount,
+      archives: archiveCount,
+      regions,
+    })
       .filter(([, value]) => value !== undefined)
       .flatMap(([name, value]) => [`--${name}`, value]);
     await cluster.startSupervisor(options);
@@ -114,7 +120,8 @@ export class Cluster {
     this.voters = this.nodes.filter((node) => node.role === "ledger");
     this.executors = this.nodes.filter((node) => node.role === "executor");
     this.ledgerNodes = this.nodes.filter((node) => node.role !== "executor");
-    this.replicas = this.ledgerNodes.filter((node) => node.role !== "ledger");
+    this.replicas = this.ledgerNodes.filter((node) => node.role === "replica");
+    this.archives = this.ledgerNodes.filter((node) => node.role === "archive");
     for (const [index, node] of this.nodes.entries()) {
       const peerAddress = toml.parse(fs.readFileSync(node.config, "utf8")).peer_listen;
       node.index = index;

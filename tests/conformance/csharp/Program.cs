@@ -45,6 +45,16 @@ async Task<object> RunCommandAsync(string[] words)
             await foreach (var entry in client.FollowOutcomesAsync())
                 if (entry.Name == name) return $"{entry.Outcome} {(entry.Result is { } result ? FormatValue(result) : "")}";
             throw new InvalidOperationException("The outcome feed ended.");
+        case ["changes", var prefixText, var after, var lastHeight]:
+            var changes = new List<Change>();
+            await foreach (var batch in client.FollowChangesAsync(prefixText, ParseHeight(after)))
+            {
+                changes.AddRange(batch.Changes);
+                if (batch.Height >= ulong.Parse(lastHeight)) break;
+            }
+            return FormatChanges(changes);
+        case ["history", var key, var after]:
+            return FormatChanges(client.ReadHistoryAsync(key, ParseHeight(after)).ToBlockingEnumerable());
         case ["delegate", var handle, var name, var keys, var optionList, .. var operations]:
             var options = optionList.Split(',').Select(text => text.Split('=')).ToDictionary(pair => pair[0], pair => pair[^1]);
             return (handles[handle] = await client.DelegateAsync(name, new()
@@ -187,3 +197,8 @@ static string FormatValue(byte[]? value) => value == null ? "-" : Convert.ToHexS
 static string FormatValues(RecordTable records) => string.Join(' ', records.Keys.Select(key => FormatValue(records.GetValue(key))));
 
 static string FormatState(State state) => $"{state.Sequence} {FormatValues(state)}";
+
+static ulong? ParseHeight(string word) => word == "-" ? null : ulong.Parse(word);
+
+static string FormatChanges(IEnumerable<Change> changes) => string.Join(' ', changes.Select(change =>
+    $"{change.Key}:{FormatValue(change.Value)}:{change.Version ?? "-"}:{change.Cause}:{change.Delegation?.ToString() ?? "-"}:{change.HeldCredit}"));

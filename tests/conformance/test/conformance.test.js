@@ -377,3 +377,57 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
     });
   }
 });
+
+describe("with two archives", { timeout: 300_000 }, () => {
+  for (const sdk of SDKS) {
+    test(`${sdk} follows changes and reads a key's history`, async (context) => {
+      const archived = await startCluster(
+        (stop) => context.after(stop),
+        ..."--tls --executors 1 --archives 2".split(" "),
+      );
+      const run = await archived.startOwner(context, sdk);
+      const guest = await archived.startGuest(context, sdk);
+      const getHeight = (version) => version.split(".")[0];
+      const amount = 2n ** 63n + 5n;
+      const first = await run(
+        `write put:item/é:a add:pool:${amount / 2n} add:pool:${amount / 2n + 1n}`,
+      );
+      const written = `item/é:${toHex("a")}:${first}`;
+      assert.equal(await guest(`changes item/ - ${getHeight(first)}`), `${written}:existing:-:0`);
+
+      const number = await run("delegate game match item/é,item/wallet subscribe");
+      await run(`write credit:pool:item/wallet:${amount}`);
+      await run("finish game won delete:item/é");
+      const last = await run("write put:other:x");
+      const [locked, removed] = [`${written}:lock:${number}:0`, "item/é:-:-:return:-:0"];
+      const held = `item/wallet:-:-:payment:${number}:${amount}`;
+      const paid = new RegExp(`^item/wallet:${toInteger(amount)}:[\\d.]+:\\w+:-:0$`);
+      for (const archive of ["archive-1", "archive-2"]) {
+        archived.cluster.signalNode(archive, "SIGSTOP");
+        const words = (await guest(`changes item/ ${getHeight(first)} ${getHeight(last)}`)).split(
+          " ",
+        );
+        assert.deepEqual(
+          words.filter((word) => !paid.test(word)),
+          [locked, held, removed],
+        );
+        assert.equal(words.length, 4);
+        assert.equal(await guest("history item/é -"), `${written}:write:-:0 ${locked} ${removed}`);
+        archived.cluster.signalNode(archive, "SIGCONT");
+      }
+      assert.equal(await guest(`history item/é ${getHeight(first)}`), `${locked} ${removed}`);
+      await assert.rejects(guest("changes item/ 999999 999999"), { code: "height_not_reached" });
+
+      // The values exceed one page.
+      for (let index = 0; index < 20; index++)
+        await run(`write put:large:${String(index).padEnd(60_000, "x")}`);
+      assert.equal((await guest("history large -")).split(" ").length, 20);
+    });
+
+    test(`${sdk} says how to add an archive`, async (context) => {
+      const guest = await startGuest(context, sdk);
+      await assert.rejects(guest("changes item/ - 1"), /error invalid .*--archives 1/);
+      await assert.rejects(guest("history key -"), /error invalid .*--archives 1/);
+    });
+  }
+});
