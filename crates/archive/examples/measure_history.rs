@@ -1,6 +1,6 @@
-//! Measures a history on one thread: `measure_history DIRECTORY CHANGE_COUNT KEY_COUNT [VALUE_BYTES]`.
+//! Measures a history on one thread: `measure_history DIRECTORY CHANGE_COUNT KEY_COUNT KEY_BYTES VALUE_BYTES`.
 //!
-//! Each block changes 2,000 scattered records, of 64 bytes by default. A few keys are far busier than the rest.
+//! Each block changes 2,000 scattered records. A few keys are far busier than the rest.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -15,8 +15,8 @@ use leasehold_protocol::{
 const BLOCK_CHANGES: u64 = 2000;
 const SAMPLE_COUNT: usize = 10_000;
 
-fn format_key(index: u64) -> String {
-    format!("item/{index:015}")
+fn format_key(index: u64, key_bytes: usize) -> String {
+    format!("{index:0key_bytes$}")
 }
 
 /// One draw in ten is log-uniform, which is a Zipf distribution with exponent 1.
@@ -27,9 +27,9 @@ fn draw_index(key_count: u64) -> u64 {
     }
 }
 
-fn create_change(index: u64, height: Height, value_bytes: usize) -> Change {
+fn create_change(index: u64, height: Height, [key_bytes, value_bytes]: [usize; 2]) -> Change {
     Change {
-        key: format_key(index),
+        key: format_key(index, key_bytes),
         value: Some(vec![index as u8; value_bytes].into()),
         version: Some(Version::Ledger { height, index: 0 }),
         delegation: None,
@@ -49,16 +49,16 @@ fn print_rate(subject: &str, count: u64, start_time: Instant) {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
-    let [directory, change_count, key_count, rest @ ..] = &arguments[..] else {
-        return Err("expected DIRECTORY CHANGE_COUNT KEY_COUNT [VALUE_BYTES]".into());
+    let [directory, change_count, key_count, key_bytes, value_bytes] = &arguments[..] else {
+        return Err("expected DIRECTORY CHANGE_COUNT KEY_COUNT KEY_BYTES VALUE_BYTES".into());
     };
     let (directory, chain_id) = (PathBuf::from(directory), ChainId([0; 8]));
     let (change_count, key_count): (u64, u64) = (change_count.parse()?, key_count.parse()?);
-    let value_bytes = rest.first().map_or(Ok(64), |text| text.parse())?;
+    let sizes = [key_bytes.parse()?, value_bytes.parse()?];
 
     let start_time = Instant::now();
     History::create(&directory, (chain_id, Height::ZERO), |visit| {
-        (0..key_count).try_for_each(|index| visit(create_change(index, Height::ZERO, value_bytes)))
+        (0..key_count).try_for_each(|index| visit(create_change(index, Height::ZERO, sizes)))
     })?;
     print_rate("records of the first view", key_count, start_time);
     let history = History::open(&directory, chain_id, u64::MAX)?;
@@ -71,7 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             indexes.insert(draw_index(key_count));
         }
         let changes =
-            indexes.into_iter().map(|index| create_change(index, height, value_bytes)).collect();
+            indexes.into_iter().map(|index| create_change(index, height, sizes)).collect();
         let block = ChangeBlock { height, sealed_unix_ms: 1 << 40, changes };
         history.append_block(&block)?;
         history.index_block(&block)?;
@@ -80,7 +80,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut durations = Vec::new();
     for _ in 0..SAMPLE_COUNT {
-        let (key, start_time) = (format_key(draw_index(key_count)), Instant::now());
+        let (key, start_time) = (format_key(draw_index(key_count), sizes[0]), Instant::now());
         read_page(HistoryQuery::Key { key, after_height: None, limit: 1000 })??;
         durations.push(start_time.elapsed());
     }

@@ -135,6 +135,11 @@ impl LedgerConfig {
         self.index >= FIRST_ARCHIVE_INDEX
     }
 
+    /// Whether this node keeps its log until every archive has stored it.
+    pub fn retains_log(&self) -> bool {
+        !self.is_replica() && !self.archives.is_empty() && self.max_unarchived_log_bytes != Some(0)
+    }
+
     pub fn is_replica(&self) -> bool {
         usize::from(self.index) >= VOTER_COUNT
     }

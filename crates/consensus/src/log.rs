@@ -41,10 +41,14 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub(crate) fn new(node: NodeIndex, stored: &StoredState) -> Self {
+    pub(crate) fn new(node: NodeIndex, stored: &StoredState, uses_retained: bool) -> Self {
+        let (base, retained_entries) = match stored.retained.as_ref().filter(|_| uses_retained) {
+            Some((base, entries)) => (*base, &entries[..]),
+            None => (stored.restart_point.position, &[][..]),
+        };
         let mut log = Self {
             node,
-            base: stored.restart_point.position,
+            base,
             base_offset: 0,
             slots: VecDeque::new(),
             restart_point: stored.restart_point,
@@ -52,7 +56,7 @@ impl Log {
             cached_bytes: 0,
             cache_misses: RefCell::default(),
         };
-        for &EntryMetadata { term, byte_count } in &stored.entries {
+        for &EntryMetadata { term, byte_count } in retained_entries.iter().chain(&stored.entries) {
             log.push_slot(term, byte_count as usize);
         }
         log
@@ -110,7 +114,7 @@ impl Log {
     }
 
     pub(crate) fn reset(&mut self, restart_point: SnapshotMetadata) {
-        *self = Self::new(self.node, &StoredState { restart_point, ..Default::default() });
+        *self = Self::new(self.node, &StoredState { restart_point, ..Default::default() }, false);
     }
 
     /// Drops entries before the restart point as far as `retention` allows. Returns the last one.

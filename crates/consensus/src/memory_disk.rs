@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Entry, EntryMetadata, HardState, LogIndex, LogWrite, SnapshotMetadata, StoredState};
+use crate::{
+    Entry, EntryMetadata, HardState, LogIndex, LogPosition, LogWrite, SnapshotMetadata, StoredState,
+};
 
 /// The synced contents of one node's disk, apart from the snapshot's bytes.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
     hard_state: HardState,
     restart_point: SnapshotMetadata,
+    /// The position before the first entry.
+    base: LogPosition,
     entries: BTreeMap<LogIndex, Entry>,
     pub is_corrupt: bool,
 }
@@ -27,9 +31,12 @@ impl MemoryDisk {
         }
         if write.clear_log {
             self.entries.clear();
+            self.base = self.restart_point.position;
         }
         if let Some(index) = write.compact_through {
-            self.entries = self.entries.split_off(&(index + 1));
+            let kept_entries = self.entries.split_off(&(index + 1));
+            self.base = self.entries.values().next_back().map_or(self.base, |entry| entry.position);
+            self.entries = kept_entries;
         }
         self.is_corrupt &= !write.is_recovered;
         for entry in write.entries.iter().take(entry_count) {
@@ -51,15 +58,16 @@ impl MemoryDisk {
     }
 
     pub fn get_stored_state(&self) -> StoredState {
-        let entries = (self.entries.range(self.get_restart_index() + 1..))
-            .map(|(_, entry)| EntryMetadata {
-                term: entry.position.term,
-                byte_count: entry.data.len() as u32,
-            })
-            .collect();
+        let entries = self.entries.values().map(|entry| {
+            let Entry { position: LogPosition { term, index }, ref data } = *entry;
+            (index, EntryMetadata { term, byte_count: data.len() as u32 })
+        });
+        let (retained, entries) =
+            StoredState::split_log(self.base, self.restart_point.position, entries);
         StoredState {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
+            retained,
             entries,
             is_corrupt: self.is_corrupt,
         }

@@ -70,7 +70,7 @@ impl Consensus {
             pre_vote: true,
             ..Default::default()
         };
-        let log = Log::new(config.node, stored);
+        let log = Log::new(config.node, stored, config.max_unarchived_log_bytes > 0);
         let (first, last) = (stored.restart_point.position, log.get_last_position());
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&raft_config, log, &logger).expect("the constants are valid");

@@ -121,16 +121,42 @@ pub struct EntryMetadata {
     pub byte_count: u32,
 }
 
+/// The position before a log's first entry, and the entries from there through its restart point.
+pub type RetainedEntries = (LogPosition, Vec<EntryMetadata>);
+
 /// What a node finds on its disk. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoredState {
     pub hard_state: HardState,
     /// The application starts from this snapshot, or from genesis if its index is 0.
     pub restart_point: SnapshotMetadata,
+    /// Only a node that keeps its log for archives uses them.
+    pub retained: Option<RetainedEntries>,
     /// The consecutive entries that follow `restart_point`.
     pub entries: Vec<EntryMetadata>,
     /// The node discarded corrupt data or found its data missing, and no write with `is_recovered` has followed.
     pub is_corrupt: bool,
+}
+
+impl StoredState {
+    /// Returns `retained` and `entries` for a log that continues `restart_point`. Unless the first
+    /// of `log` follows `base`, it only supplies the position before the others.
+    pub fn split_log(
+        base: LogPosition,
+        restart_point: LogPosition,
+        log: impl Iterator<Item = (LogIndex, EntryMetadata)>,
+    ) -> (Option<RetainedEntries>, Vec<EntryMetadata>) {
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            log.partition(|&(index, _)| index <= restart_point.index);
+        let drop_indexes =
+            |entries: &[(_, EntryMetadata)]| entries.iter().map(|entry| entry.1).collect();
+        let retained =
+            earlier.split_first().map(|(&(index, first), rest)| match index == base.index + 1 {
+                true => (base, drop_indexes(&earlier)),
+                false => (LogPosition { term: first.term, index }, drop_indexes(rest)),
+            });
+        (retained, drop_indexes(&later))
+    }
 }
 
 /// A change of the disk. Writes, and the fields of one, take effect in order.

@@ -70,7 +70,7 @@ impl ChargedTransaction<'_> {
 }
 
 impl BlockRecord {
-    pub(crate) fn new(block: Block, effects: BlockEffects) -> Self {
+    pub fn new(block: Block, effects: BlockEffects) -> Self {
         let mut class_writes = [0; Class::COUNT];
         let transactions = (effects.get_transactions().iter().zip(block.transactions))
             .map(|(included, encoding)| {

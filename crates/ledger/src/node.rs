@@ -63,7 +63,12 @@ pub fn run_ledger(
     let genesis = config.load_genesis()?;
     let has_chain_started = check_marker(&config, genesis.chain_id)?;
     check_active_version(&config.data_dir)?;
-    let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    let (mut storage, snapshot) = Storage::open_with_retention(
+        &config.data_dir,
+        genesis.chain_id,
+        config.index,
+        config.retains_log(),
+    )?;
     let had_snapshot = snapshot.is_some();
     let (LoadedState { position, state, store, is_from_rows }, first_state_hash) =
         load_checked_state(&config, &genesis, &mut storage, snapshot, true)?;

@@ -14,7 +14,12 @@ use crate::loading::{LoadedState, load_checked_state};
 pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State, Storage)> {
     let genesis = config.load_genesis()?;
     crate::active_version::check_active_version(&config.data_dir)?;
-    let (mut storage, snapshot) = Storage::open(&config.data_dir, genesis.chain_id, config.index)?;
+    let (mut storage, snapshot) = Storage::open_with_retention(
+        &config.data_dir,
+        genesis.chain_id,
+        config.index,
+        config.retains_log(),
+    )?;
     // A quarantine takes the log too, which another node's snapshot can still make usable.
     let (LoadedState { mut position, mut state, .. }, _) =
         load_checked_state(config, &genesis, &mut storage, snapshot, false)?;

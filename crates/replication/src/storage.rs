@@ -160,11 +160,14 @@ impl Storage {
     pub(crate) fn get_stored_state(&self) -> StoredState {
         let is_corrupt = self.has_lost_data();
         let locations = lock(&self.reader.0);
-        let entries = locations.range(self.restart_point.position.index + 1..);
+        let log = locations.iter().map(|(&index, location)| (index, location.metadata));
+        let (retained, entries) =
+            StoredState::split_log(self.cleared_at, self.restart_point.position, log);
         StoredState {
             hard_state: self.hard_state,
             restart_point: self.restart_point,
-            entries: entries.map(|(_, location)| location.metadata).collect(),
+            retained,
+            entries,
             is_corrupt,
         }
     }

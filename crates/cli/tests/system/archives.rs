@@ -269,6 +269,10 @@ fn voters_keep_their_logs_for_the_archives() {
         compare_archives(system, 0).await?;
         system.kill_nodes(&ARCHIVES)?;
         let write_count = fill_logs(system, "unseen").await?;
+        let voters = [0, 1, 2, 3, 4].map(NodeId::Ledger);
+        system.kill_nodes(&voters)?;
+        voters.into_iter().try_for_each(|voter| system.restart_node(voter))?;
+        system.wait_for_blocks(5).await?;
         let leader = system.create_http(system.find_leader(TIMEOUT)?);
         assert!(leader.get_metric("leasehold_unarchived_entries")? > 80.0);
         ARCHIVES.into_iter().try_for_each(|archive| system.restart_node(archive))?;

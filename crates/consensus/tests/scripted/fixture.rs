@@ -51,6 +51,7 @@ pub struct Cluster {
     delayed: VecDeque<(Time, Envelope)>,
     pub delivered: Vec<Envelope>,
     pub retained_log_bytes: Option<u64>,
+    pub max_unarchived_log_bytes: u64,
     pub avoids_leader_snapshot: bool,
     pub required_poll_answers: Option<usize>,
     /// Applies to the nodes that start afterwards.
@@ -91,6 +92,7 @@ impl Cluster {
         config.required_poll_answers =
             self.required_poll_answers.unwrap_or(config.required_poll_answers);
         config.retained_log_bytes = self.retained_log_bytes.unwrap_or(config.retained_log_bytes);
+        config.max_unarchived_log_bytes = self.max_unarchived_log_bytes;
         config.avoids_leader_snapshot = self.avoids_leader_snapshot;
         config.has_chain_started = self.has_chain_started;
         config.recorded_digests = self.get_node(node).recorded_digests.clone();

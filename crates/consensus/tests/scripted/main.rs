@@ -1,6 +1,7 @@
 //! Scripted cases. The simulator covers their random combinations.
 
 mod agreement;
+mod archives;
 mod fixture;
 mod slow_environment;
 mod unreliable_network;

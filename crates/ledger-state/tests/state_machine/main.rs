@@ -3,6 +3,7 @@
 mod administrator;
 mod allowances;
 mod blocks;
+mod changes;
 mod colliding_checksum;
 mod credits;
 mod deadlines;

@@ -14,13 +14,9 @@ use crate::NodeHandle;
 const DEFAULT_MAX_UNARCHIVED_LOG_BYTES: u64 = 16 << 30;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-fn retains_log(config: &LedgerConfig) -> bool {
-    !config.is_replica() && !config.archives.is_empty()
-}
-
 /// Until every archive has answered, the voter assumes that one has stored nothing.
 pub(crate) fn configure_log_retention(config: &LedgerConfig, consensus: &mut Config) {
-    if retains_log(config) {
+    if config.retains_log() {
         consensus.max_unarchived_log_bytes =
             config.max_unarchived_log_bytes.unwrap_or(DEFAULT_MAX_UNARCHIVED_LOG_BYTES);
     }
@@ -28,7 +24,7 @@ pub(crate) fn configure_log_retention(config: &LedgerConfig, consensus: &mut Con
 
 /// Must be called inside a tokio runtime.
 pub(crate) fn retain_unarchived_log(node: NodeHandle) -> io::Result<()> {
-    if !retains_log(node.get_config()) {
+    if !node.get_config().retains_log() {
         return Ok(());
     }
     let clients = create_clients(node.get_config(), node.get_chain_id())?;

@@ -36,6 +36,16 @@ impl Storage {
         chain_id: ChainId,
         node: NodeIndex,
     ) -> io::Result<(Self, Option<SnapshotReader>)> {
+        Self::open_with_retention(directory, chain_id, node, false)
+    }
+
+    /// With `retains_log`, the entries before the restart point stay, for archives that lack them.
+    pub fn open_with_retention(
+        directory: &Path,
+        chain_id: ChainId,
+        node: NodeIndex,
+        retains_log: bool,
+    ) -> io::Result<(Self, Option<SnapshotReader>)> {
         let lock_file = lock_directory(directory).with_path(directory)?;
         let mut storage = Self {
             directory: directory.to_owned(),
@@ -89,8 +99,10 @@ impl Storage {
         storage.sync_log()?;
         storage.sync_mark.sync_file()?;
         sync_directory(directory)?;
-        // Consensus starts at the restart point, so it would not count the earlier entries.
-        storage.compact_log(storage.restart_point.position.index)?;
+        // Consensus then starts at the restart point, so it would not count the earlier entries.
+        if !retains_log {
+            storage.compact_log(storage.restart_point.position.index)?;
+        }
         Ok((storage, snapshot))
     }
 

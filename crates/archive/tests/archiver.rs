@@ -1,0 +1,250 @@
+//! Two archivers, each of which copies from the other: after a hole, a loss and corruption.
+
+use std::fs;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Sender;
+use leasehold_archive::{Archive, Archiver, Input, Peer, Settings, read_recovery_stream};
+use leasehold_ledger_core::BlockRecord;
+use leasehold_ledger_state::State;
+use leasehold_protocol::*;
+use tempfile::TempDir;
+
+const CHAIN_ID: ChainId = ChainId([1; 8]);
+const WRITER: PublicKey = PublicKey([2; 32]);
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Block `n` is at index `n - 1`, and writes one of 20 keys.
+fn build_chain(block_count: u64) -> Vec<Arc<BlockRecord>> {
+    let permissions = vec![Permission::Administer, Permission::Write(String::new())];
+    let principals = vec![Principal { name: "writer".into(), keys: vec![WRITER], permissions }];
+    let parameters = Parameters::default();
+    let genesis = Genesis { chain_id: CHAIN_ID, parameters, principals, import_hash: None };
+    let mut state = State::from_genesis(&genesis, None).unwrap();
+    let build_block = |nonce| {
+        let (keys, mut operations) =
+            (KeyList::new([format!("k{}", nonce % 20)]).unwrap(), Vec::new());
+        Operation::Put { record: 0, value: &[nonce as u8; 1000] }.encode(&mut operations);
+        let body = Body::Write { keys, operations: operations.into() };
+        let valid_until_height = state.get_height() + 1;
+        let transaction =
+            Transaction { chain_id: CHAIN_ID, signer: WRITER, valid_until_height, nonce, body };
+        let mut pending = state.begin_block();
+        pending.apply_transaction(&transaction.leave_unsigned()).unwrap();
+        let (next_state, block, effects) = pending.finish(nonce);
+        state = next_state;
+        Arc::new(BlockRecord::new(block, effects))
+    };
+    (1..=block_count).map(build_block).collect()
+}
+
+struct LocalPeer(NodeIndex, Arc<Archive>);
+
+impl Peer for LocalPeer {
+    fn get_index(&self) -> NodeIndex {
+        self.0
+    }
+
+    fn fetch_status(&mut self) -> Result<ArchiveStatus, Error> {
+        Ok(self.1.get_progress().status)
+    }
+
+    /// Short pages split the view.
+    fn fetch_page(&mut self, mut query: HistoryQuery) -> Result<ChangePage, Error> {
+        let (HistoryQuery::Changes { limit, .. }
+        | HistoryQuery::Records { limit, .. }
+        | HistoryQuery::Key { limit, .. }) = &mut query;
+        *limit = 7;
+        self.1.answer_query(&query).map(|(_, page)| page)
+    }
+}
+
+struct Node {
+    inputs: Sender<Input>,
+    thread: JoinHandle<std::io::Result<()>>,
+    archive: Arc<Archive>,
+    directory: TempDir,
+}
+
+fn start_nodes<const N: usize>(configure: impl Fn(&mut Settings)) -> [Node; N] {
+    let archives = [(); N].map(|()| {
+        let directory = tempfile::tempdir().unwrap();
+        let mut settings = Settings {
+            directory: directory.path().to_owned(),
+            chain_id: CHAIN_ID,
+            history_blocks: 1000,
+            max_history_bytes: u64::MAX,
+            retained_blocks: 1000,
+            max_block_bytes: u64::MAX,
+        };
+        configure(&mut settings);
+        (Arc::new(Archive::open(settings).unwrap()), directory)
+    });
+    let all = archives.each_ref().map(|(archive, _)| archive.clone());
+    let mut indexes = 0..;
+    archives.map(|(archive, directory)| {
+        let index = indexes.next().unwrap();
+        let others = (0..).zip(all.clone()).filter(|(other, _)| *other != index);
+        let peers =
+            others.map(|(index, archive)| Box::new(LocalPeer(index, archive)) as _).collect();
+        let (archiver, inputs) = Archiver::new(archive.clone(), index);
+        Node { inputs, thread: thread::spawn(|| archiver.run(peers)), archive, directory }
+    })
+}
+
+impl Node {
+    fn send_blocks(&self, blocks: &[Arc<BlockRecord>]) {
+        for block in blocks {
+            self.inputs.send(Input::Block(block.height.0, block.clone())).unwrap();
+        }
+    }
+
+    fn release_states(&self) {
+        let (sender, released) = crossbeam_channel::bounded(0);
+        self.inputs.send(Input::ReleaseStates(sender)).unwrap();
+        released.recv().unwrap_err();
+    }
+
+    #[track_caller]
+    fn wait_until(&self, is_reached: impl Fn(&ArchiveStatus) -> bool) -> ArchiveStatus {
+        let start_time = Instant::now();
+        loop {
+            let status = self.archive.get_progress().status;
+            if is_reached(&status) {
+                return status;
+            }
+            assert!(start_time.elapsed() < TIMEOUT && !self.thread.is_finished(), "{status:?}");
+            thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    #[track_caller]
+    fn wait_for_height(&self, height: u64) -> ArchiveStatus {
+        self.wait_until(|status| status.is_serving && status.stored_log_index == height)
+    }
+
+    fn read_changes(&self, after_height: Height) -> Result<Vec<ChangeBlock>, Error> {
+        let query = HistoryQuery::Changes {
+            prefix: String::new(),
+            after_height,
+            after_key: None,
+            limit: u32::MAX,
+        };
+        self.archive.answer_query(&query).map(|(_, page)| page.blocks)
+    }
+
+    fn read_view(&self, height: Height) -> Vec<ChangeBlock> {
+        let query = HistoryQuery::Records {
+            prefix: String::new(),
+            height: Some(height),
+            after_key: None,
+            limit: u32::MAX,
+        };
+        self.archive.answer_query(&query).unwrap().1.blocks
+    }
+
+    fn recover_state(&self, height: u64) -> Result<State, Error> {
+        let mut stream = Vec::new();
+        let hash =
+            self.archive.open_recovery_stream(Height(height))?.write_stream(&mut stream).unwrap();
+        let state =
+            read_recovery_stream(&stream[..], |input| State::read_snapshot(input), |_, _| Ok(()))
+                .unwrap();
+        assert_eq!((state.get_height(), state.get_hash()), (Height(height), hash));
+        Ok(state)
+    }
+}
+
+#[track_caller]
+fn assert_equal_histories([first, second]: &[Node; 2], height: u64, expected_oldest: u64) {
+    let oldest = Height(expected_oldest);
+    for node in [first, second] {
+        assert_eq!(node.wait_for_height(height).oldest_height, Some(oldest));
+        assert_eq!(node.read_changes(oldest).unwrap().len() as u64, height - expected_oldest);
+    }
+    assert_eq!(first.read_changes(oldest), second.read_changes(oldest));
+    assert_eq!(first.read_view(oldest), second.read_view(oldest));
+}
+
+#[test]
+fn fills_a_hole_from_the_peer_or_replaces_a_history_that_the_peer_does_not_continue() {
+    let chain = build_chain(100);
+    for (history_blocks, expected_oldest) in [(1000, 0), (30, 70)] {
+        let nodes = start_nodes(|settings| settings.history_blocks = history_blocks);
+        nodes[0].send_blocks(&chain);
+        nodes[0].wait_for_height(100);
+        nodes[1].send_blocks(&chain[..10]);
+        nodes[1].release_states();
+        nodes[1].send_blocks(&chain[90..]);
+        nodes[1].wait_for_height(100);
+        nodes.iter().for_each(Node::release_states);
+        assert_equal_histories(&nodes, 100, expected_oldest);
+        assert_eq!(
+            nodes[1].directory.path().join("history.replaced").exists(),
+            expected_oldest > 0
+        );
+    }
+}
+
+#[test]
+fn two_archives_without_history_agree_on_one_start() {
+    let (chain, nodes) = (build_chain(60), start_nodes::<2>(|_| {}));
+    nodes[1].send_blocks(&chain[30..]);
+    nodes[1].wait_until(|status| status.lacks_history);
+    assert_eq!(nodes[1].archive.get_progress().status.height, None);
+    nodes[0].send_blocks(&chain[50..]);
+    assert_equal_histories(&nodes, 60, 50);
+    assert!(nodes.iter().all(|node| node.archive.get_progress().status.has_gap));
+    assert_eq!(nodes[1].read_changes(Height(49)), Err(Error::Gap { oldest: 50 }));
+}
+
+#[test]
+fn a_corrupt_history_is_refused_and_then_copied_again() {
+    let (chain, nodes) = (build_chain(40), start_nodes::<2>(|_| {}));
+    for node in &nodes {
+        node.send_blocks(&chain[..30]);
+        node.wait_for_height(30);
+    }
+    let segments = fs::read_dir(nodes[0].directory.path().join("history/changes")).unwrap();
+    let path = segments.last().unwrap().unwrap().path();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(nodes[0].read_changes(Height::ZERO), Err(Error::Unavailable(_))));
+    assert_eq!(nodes[0].archive.get_read_error_count(), 1);
+    nodes[0].release_states();
+    nodes.iter().for_each(|node| node.send_blocks(&chain[30..]));
+    assert_equal_histories(&nodes, 40, 0);
+}
+
+#[test]
+fn recovers_every_retained_state_and_names_a_gap_in_the_blocks() {
+    let chain = build_chain(200);
+    for (retained_blocks, max_block_bytes) in [(40, u64::MAX), (1000, 250_000)] {
+        let [node] = start_nodes(|settings| {
+            (settings.retained_blocks, settings.max_block_bytes) =
+                (retained_blocks, max_block_bytes);
+        });
+        for block in chain[..170].iter().chain(&chain[180..]) {
+            node.send_blocks(std::slice::from_ref(block));
+            node.wait_for_height(block.height.0);
+            // A repeated block only makes the archiver look for a finished snapshot.
+            while node.directory.path().join("blocks/snapshot.new").exists() {
+                node.send_blocks(std::slice::from_ref(block));
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+        node.release_states();
+        for height in (165..=170).chain(180..=200) {
+            let expected_hash = chain[height as usize - 1].effects.get_state().get_hash();
+            assert_eq!(node.recover_state(height).unwrap().get_hash(), expected_hash);
+        }
+        assert_eq!(node.recover_state(175).err(), Some(Error::Gap { oldest: 180 }));
+        assert!(matches!(node.recover_state(100).err(), Some(Error::Gap { oldest: 101..=165 })));
+        assert!(matches!(node.recover_state(201).err(), Some(Error::Unavailable(_))));
+        let progress = node.archive.get_progress();
+        assert!(progress.has_block_gap && progress.block_bytes <= max_block_bytes, "{progress:?}");
+    }
+}

@@ -1,0 +1,62 @@
+//! The voters keep their logs for an archive that is behind.
+
+use leasehold_consensus::{LogIndex, SnapshotMetadata};
+use leasehold_protocol::limits::FIRST_ARCHIVE_INDEX;
+
+use crate::fixture::{ALL, Cluster};
+
+const ENTRY_BYTES: u64 = 1 << 20;
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::default();
+    (cluster.retained_log_bytes, cluster.max_unarchived_log_bytes) = (Some(0), 6 * ENTRY_BYTES);
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    cluster
+}
+
+/// Appends an entry, and makes it every voter's restart point.
+fn append_entry(cluster: &mut Cluster) -> LogIndex {
+    let leader = cluster.wait_for_leader(&ALL);
+    cluster.run_for_seconds(1);
+    let index = cluster.propose(leader, vec![0; ENTRY_BYTES as usize]);
+    cluster.run_for_seconds(1);
+    let position = cluster.get_node(leader).disk.get_entry(index).unwrap().position;
+    for node in ALL {
+        assert!(
+            cluster
+                .get_consensus(node)
+                .set_restart_point(SnapshotMetadata { position, byte_count: 0 })
+        );
+    }
+    cluster.run_for_seconds(1);
+    index
+}
+
+fn count_copies(cluster: &mut Cluster, index: LogIndex) -> usize {
+    ALL.into_iter().filter(|&node| cluster.get_node(node).disk.get_entry(index).is_some()).count()
+}
+
+#[test]
+fn an_archive_gets_the_entries_before_the_restart_points_also_after_every_voter_restarted() {
+    let mut cluster = start_cluster();
+    let indexes = [(); 3].map(|()| append_entry(&mut cluster));
+    ALL.into_iter().for_each(|node| cluster.restart_node(node));
+    append_entry(&mut cluster);
+    cluster.restart_node(FIRST_ARCHIVE_INDEX);
+    cluster.run_for_seconds(3);
+    let archive = cluster.get_node(FIRST_ARCHIVE_INDEX);
+    assert!(archive.fetch_sources.is_empty());
+    assert!(indexes.into_iter().all(|index| archive.disk.get_entry(index).is_some()));
+}
+
+#[test]
+fn voters_drop_the_entries_that_are_archived_or_beyond_the_limit() {
+    let mut cluster = start_cluster();
+    let [first, second] = [(); 2].map(|()| append_entry(&mut cluster));
+    ALL.into_iter().for_each(|node| cluster.get_consensus(node).set_archived_index(first));
+    append_entry(&mut cluster);
+    assert_eq!([first, second].map(|index| count_copies(&mut cluster, index)), [0, 5]);
+    (0..5).for_each(|_| _ = append_entry(&mut cluster));
+    assert_eq!(count_copies(&mut cluster, second), 0);
+    assert!(cluster.get_consensus(0).get_status().log_bytes <= 6 * ENTRY_BYTES);
+}
