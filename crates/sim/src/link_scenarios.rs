@@ -22,6 +22,8 @@ pub enum LinkFault {
     SlowLeaderLink { bytes_per_s: u64, max_queue_bytes: Option<usize> },
     /// Drops the large packets of the other voters and the executors to the leader.
     LargePacketLoss,
+    /// Delays each message between the executors and the voters by this long, in both directions.
+    Delay(Duration),
     /// Limits each executor's link to the voters, and restarts the leader periodically.
     RepeatedElections { bytes_per_s: u64, period: Duration },
 }
@@ -70,6 +72,7 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
             links.push(context.network.bandwidth.add_link(path, bytes_per_s, max_queue_bytes));
         }
         LinkFault::LargePacketLoss => context.network.packet_filter.paths.push(path),
+        LinkFault::Delay(delay) => context.network.ledger_delay = delay,
         LinkFault::RepeatedElections { bytes_per_s, period } => {
             links.extend(
                 executors
@@ -93,7 +96,7 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
     let checkpoint_count = count_checkpoints(&run) - initial_count;
 
     let context = &mut run.world.context;
-    context.padding_bytes = None;
+    (context.padding_bytes, context.network.ledger_delay) = (None, Duration::ZERO);
     links.into_iter().for_each(|link| context.network.bandwidth.lift_limit(link));
     for path in context.network.packet_filter.paths.clone() {
         context.remove_packet_filter(&path);

@@ -15,7 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use crate::bandwidth::Bandwidth;
-use crate::cluster::{EXECUTORS, PROCESS_COUNT, ProcessIndex};
+use crate::cluster::{EXECUTORS, PROCESS_COUNT, ProcessIndex, VOTERS};
 use crate::context::{Context, Input};
 use crate::flows::{Flow, FlowMessage};
 use crate::packet_filter::PacketFilter;
@@ -72,6 +72,8 @@ pub struct Network {
     pub loss_fault_count: u32,
     /// The number of faults that delay the connections of each process.
     pub delay_fault_counts: [u32; PROCESS_COUNT],
+    /// Added to each message between an executor and a voter, in both directions.
+    pub ledger_delay: Duration,
     /// The number of faults that congest each client's connections to the executors.
     pub congestion_fault_counts: [u32; PROCESS_COUNT],
     /// The number of faults that reduce the credits for each executor to 0, as an overload does.
@@ -90,6 +92,7 @@ impl Network {
             latency_us,
             loss_fault_count: 0,
             delay_fault_counts: [0; PROCESS_COUNT],
+            ledger_delay: Duration::ZERO,
             congestion_fault_counts: [0; PROCESS_COUNT],
             credit_fault_counts: [0; PROCESS_COUNT],
             bandwidth: Bandwidth::default(),
@@ -235,6 +238,9 @@ impl Context {
         let mut time = self.now + self.draw_latency();
         if self.network.congestion_fault_counts[client] > 0 && EXECUTORS.contains(&server) {
             time += self.draw_congestion_delay();
+        }
+        if EXECUTORS.contains(&client) && VOTERS.contains(&server) {
+            time += self.network.ledger_delay;
         }
         if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use leasehold_executor::engine::TCP_PROBE_TIMEOUT;
 use leasehold_protocol::{NodeIndex, Time};
 use rand::Rng;
 
@@ -29,11 +30,14 @@ impl Context {
         {
             return;
         }
-        let mut time = self.now + self.draw_latency() + self.draw_latency();
+        let mut round_trip = (self.draw_latency() + self.network.ledger_delay) * 2;
         if is_delayed {
-            time += self.draw_duration(0..800_000);
+            round_trip += self.draw_duration(0..800_000);
         }
-        self.schedule_input(time, executor, Input::TcpAnswer { voter, send_time });
+        if round_trip < TCP_PROBE_TIMEOUT {
+            let answer = Input::TcpAnswer { voter, send_time };
+            self.schedule_input(self.now + round_trip, executor, answer);
+        }
     }
 
     /// A partition drops the datagram. Where other traffic suffers loss, delays or a backlog, it may
@@ -48,7 +52,7 @@ impl Context {
             || self.network.delay_fault_counts[executor] > 0
             || self.has_ledger_backlog(executor);
         for _ in 0..if is_unreliable { self.rng.random_range(0..3) } else { 1 } {
-            let mut time = self.now + self.draw_latency();
+            let mut time = self.now + self.draw_latency() + self.network.ledger_delay;
             if is_unreliable && self.rng.random() {
                 time += self.draw_duration(0..8_000_000);
             }

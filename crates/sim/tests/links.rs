@@ -40,3 +40,15 @@ fn commits_while_the_leaders_link_drops_large_packets() {
         check_scenario(LinkScenario { fault, follower_count, record_bytes: 30_000 }, 10);
     }
 }
+
+/// Bug 105. The delay begins at once, on every link of every executor.
+#[test]
+fn keeps_every_lease_under_delays_of_up_to_2400_ms_in_each_direction() {
+    for (seed, delay_ms) in (0..).zip([1_000, 1_400, 1_800, 2_400]) {
+        for (record_bytes, min_checkpoint_count) in [(10, 0), (2_000, 0), (30_000, 1)] {
+            let fault = LinkFault::Delay(Duration::from_millis(delay_ms));
+            let scenario = LinkScenario { fault, follower_count: None, record_bytes };
+            assert!(run_link_scenario(seed, scenario) >= min_checkpoint_count, "{scenario:?}");
+        }
+    }
+}

@@ -1,6 +1,5 @@
-// P5: the simulator's `connection_delay` holds messages for up to 2.5 s in each direction, and then excuses a lost
-// lease. No assumption does: the executor runs, is not paused, and reaches every voter. Here each message between
-// the executors and the voters takes DELAY_MS (2400) for 20 s. --control uses 500 ms.
+// P5: each message between the executors and the voters takes DELAY_MS (2400) for 20 s. The executors run, are not
+// paused, and reach every voter, so none may lose its lease. --control uses 500 ms.
 import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { addLedgerProxies } from "../support/proxies.mjs";

@@ -234,8 +234,11 @@ impl Engine {
         }
         let (height, has_plan) = (self.feed.get_renewal_height(), self.checkpointer.has_plan());
         let ledger_height = self.feed.get_ledger_height();
-        let is_early = self.voters.is_stalled(now) && self.lease.poll_early_renewal(height);
-        self.voters.set_renewal_late(is_early || self.lease.is_renewal_late(ledger_height, now));
+        let is_late = self.lease.is_renewal_late(ledger_height, now);
+        let is_early = (self.voters.is_stalled(now)
+            || (is_late && self.voters.is_path_delayed(now)))
+            && self.lease.poll_early_renewal(height);
+        self.voters.set_renewal_late(is_early || is_late);
         let pending_reference = self.checkpointer.commits.get_pending_reference(ledger_height);
         if (self.lease.poll_renewal(
             height,

@@ -69,6 +69,7 @@ pub use self::status::{Counters, EngineStatus};
 use self::unreachable::UnreachableReports;
 use self::utilization::UtilizationMeter;
 use self::withdrawals::AutomaticRevokes;
+pub use ledger::timers::TCP_PROBE_TIMEOUT;
 
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
@@ -103,7 +104,7 @@ pub enum LedgerAction {
     Connect(NodeIndex),
     Send(NodeIndex, LedgerRequest),
     /// Opens and closes a bare TCP connection, and calls `Engine::handle_tcp_answer` if the voter's
-    /// host accepts or refuses its first SYN.
+    /// host accepts or refuses it within `TCP_PROBE_TIMEOUT`.
     SendTcpProbe {
         node: NodeIndex,
         send_time: Time,

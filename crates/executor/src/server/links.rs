@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use leasehold_config::ExecutorConfig;
 use leasehold_net::{ClientConnection, Connector, NodeIdentity, find_protocol_error, write_frame};
@@ -17,11 +16,10 @@ use tokio::task::AbortHandle;
 
 use super::mismatches::Mismatches;
 use super::{Event, EventSender};
+use crate::engine::TCP_PROBE_TIMEOUT;
 
 /// Far above the requests of the blocks in which a commit is valid.
 const REQUEST_QUEUE_LENGTH: usize = 4096;
-/// Precedes the first retransmission of a SYN, which would add to the load of a slow link.
-const TCP_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 
 pub(super) enum LinkEvent {
     Connected { nonce: [u8; 16], peer_address: SocketAddr },

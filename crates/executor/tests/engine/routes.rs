@@ -100,7 +100,10 @@ fn replaces_a_silent_link_as_quickly_after_outages_as_before() {
     fixture.connect_attempts.clear();
     fixture.is_partitioned = true;
     fixture.advance_time(Duration::from_millis(2200));
-    assert_eq!(fixture.connect_attempts, [0, 1, 2, 3, 4]);
+    assert_eq!(fixture.connect_attempts, [0, 1, 3, 4]);
+    // No other voter answers, so the feed's source may only be delayed, by up to 2.5 s.
+    fixture.advance_time(Duration::from_millis(1200));
+    assert!(fixture.connect_attempts.contains(&2), "{:?}", fixture.connect_attempts);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 use leasehold_protocol::Time;
 use leasehold_protocol::wire::RequestId;
 
-use super::timers::{BACKLOG_TIMEOUT, SMALL_BACKLOG_TIMEOUT};
+use super::timers::{BACKLOG_TIMEOUT, MAX_PATH_DELAY, SMALL_BACKLOG_TIMEOUT};
 
 /// Takes 0.25 s at 64 kbit/s, which is well within the feed's timeout. A backlog of half of it
 /// measures the round trip and not the bandwidth.
@@ -24,8 +24,8 @@ const MAX_GROWTH_FACTOR: usize = 4;
 const MIN_DISCARDED_BYTES: usize = 8 * 1024;
 /// Every IPv4 path carries a TCP segment of 536 bytes.
 const MAX_UNFRAGMENTED_BYTES: usize = 512;
-/// No lease survives a longer round trip, so such a measurement is a retransmission or a pause.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(2500);
+/// A longer measurement is usually a retransmission or a pause.
+const MAX_ROUND_TRIP: Duration = MAX_PATH_DELAY;
 
 struct Transfer {
     id: RequestId,

@@ -234,8 +234,8 @@ impl LeaseKeeper {
             || lease.count_unrenewed_blocks(height, pending_reference) >= RENEWAL_BLOCKS
     }
 
-    /// Returns whether the caller must renew with `height`, because no later one may be known for
-    /// seconds. That happens once per height.
+    /// Returns whether the caller must renew with `height`, because no later one may be known, or
+    /// reach the ledger, for seconds. That happens once per height.
     pub fn poll_early_renewal(&mut self, height: Height) -> bool {
         self.lease.as_mut().is_some_and(|lease| {
             height > std::mem::replace(&mut lease.early_height, height).max(lease.reference_height)

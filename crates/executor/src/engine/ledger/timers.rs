@@ -14,6 +14,8 @@ pub const PROBE_PERIOD: Duration = Duration::from_millis(200);
 pub const LIVE_PROBE_PERIOD: Duration = FEED_TIMEOUT;
 /// While a renewal is late, one voter gets a TCP probe this often if its link is unanswered.
 pub const TCP_PROBE_PERIOD: Duration = Duration::from_millis(100);
+/// Precedes the first retransmission of a SYN, which would add to the load of a slow link.
+pub const TCP_PROBE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A silent link is replaced, because TCP's own retransmissions back off beyond a lease. An
 /// established one also gets the last round trip.
 pub const LINK_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -35,6 +37,10 @@ pub const MAX_RUN_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies at the normal block rate. Slower blocks lengthen the feed's timeout by their excess.
 pub const FEED_TIMEOUT: Duration = BLOCK_TIME.saturating_mul(2);
 pub const MAX_FEED_TIMEOUT: Duration = Duration::from_secs(6);
+/// A lease survives a sudden delay of this long in each direction.
+pub const MAX_PATH_DELAY: Duration = Duration::from_millis(2500);
+/// The source's link is kept for this long without a block, unless another voter answers.
+pub const DELAYED_FEED_TIMEOUT: Duration = MAX_PATH_DELAY.saturating_add(FEED_TIMEOUT);
 /// Lets another voter supply the blocks that this one no longer has.
 pub const FEED_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// A working follower stays the route until the leader's link has been prompt for this long.
@@ -102,6 +108,11 @@ const _: () = {
     assert!(BACKLOG_TIMEOUT.as_millis() <= SMALL_BACKLOG_TIMEOUT.as_millis());
     assert!(convert_blocks(RENEWAL_BLOCKS) + reroute_ms + block_ms <= ttl_ms);
     assert!(LATE_RENEWAL_AGE.as_millis() + reconnect_ms + block_ms <= ttl_ms);
+    // P5: so does one whose only route is silent, which no other link can show.
+    let retry_ms = convert_blocks(RENEWAL_BLOCKS) + PROBE_PERIOD.as_millis() + block_ms;
+    assert!(DELAYED_FEED_TIMEOUT.as_millis() + retry_ms <= ttl_ms);
+    // P5: on a delayed path, a renewal for each block arrives in time.
+    assert!(2 * MAX_PATH_DELAY.as_millis() + 2 * block_ms <= ttl_ms);
     // P5: every follower gets a turn to forward an overdue renewal.
     let forward_ms = FORWARD_TIMEOUT.as_millis() * (VOTER_COUNT as u128 - 1);
     assert!(convert_blocks(OVERDUE_RENEWAL_BLOCKS) + forward_ms + block_ms <= ttl_ms);

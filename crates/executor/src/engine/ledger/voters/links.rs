@@ -25,6 +25,8 @@ pub(super) struct Link {
     pending_since: Option<Time>,
     /// When the unanswered status request left, and the greatest height that was known then.
     pub status_request: Option<(Time, Height)>,
+    /// When the last answered status request left.
+    pub answered_time: Time,
     timeout_count: u32,
     /// The connection attempts that have timed out since the last one that succeeded.
     connect_timeout_count: u32,
@@ -138,9 +140,10 @@ impl Links {
 
     /// All links may be waiting behind a backlog, and a new one would take two more round trips.
     /// The others keep their short timeouts, in case the established ones are dead.
-    pub fn retain_established(&mut self) {
-        let established = self.links.iter_mut().filter(|link| link.nonce.is_some());
-        for link in established.take(RETAINED_LINK_COUNT) {
+    pub fn retain_established(&mut self, source: Option<NodeIndex>) {
+        let established = ((0..).zip(&mut self.links))
+            .filter(|(node, link)| link.nonce.is_some() && Some(*node) != source);
+        for (_, link) in established.take(RETAINED_LINK_COUNT) {
             link.timeout_count = link.timeout_count.max(RETAINED_LINK_DOUBLINGS);
         }
     }
@@ -216,6 +219,7 @@ impl Links {
         let Some((request_time, known_height)) = link.status_request.take() else {
             return (now, false);
         };
+        link.answered_time = request_time;
         // `known_height` precedes the request, so no delay of the link can look like a lag.
         link.is_lagging = status.height + MAX_LAG_BLOCKS < known_height;
         let round_trip = link.round_trip.unwrap_or(Duration::MAX).min(now - request_time);

@@ -10,6 +10,7 @@ mod lease_feed;
 mod links;
 mod path_echo;
 mod routing;
+mod source_timeouts;
 mod tcp_probes;
 mod transfers;
 
@@ -225,11 +226,6 @@ impl Voters {
             .min(self.get_tcp_probe_deadline())
     }
 
-    fn get_backlog_deadline(&self) -> Time {
-        let deadline = self.transfers.get_deadline().min(self.get_echo_deadline());
-        self.find_source().map_or(Time::MAX, |_| deadline.max(self.links.grace_until))
-    }
-
     fn get_probe_deadline(&self) -> Time {
         let Some(feed @ &LeaseFeed { source: Some((source, _)), .. }) = self.feed.as_ref() else {
             return self.probe_at;
@@ -242,23 +238,29 @@ impl Voters {
             _ if is_steady => Time::MAX,
             _ => self.probe_at + (LIVE_PROBE_PERIOD - PROBE_PERIOD),
         };
-        self.probe_at.max(live_at.min(feed.get_deadline()))
+        self.probe_at.max(live_at.min(feed.get_deadline()).min(self.get_backlog_timeout()))
     }
 
     pub fn run_timers(&mut self, now: Time) {
         self.links.detect_pause(now);
         self.send_tcp_probe(now);
+        let has_timed_out = now >= self.get_backlog_timeout();
         if let Some(node) = self.find_source().filter(|_| now >= self.get_backlog_deadline()) {
             self.record_late_upload(now);
             self.record_late_echo(now);
             self.replace_link(node, now);
-            self.links.retain_established();
+        }
+        if has_timed_out {
+            self.links.retain_established(self.find_source());
         }
         if now < self.get_probe_deadline() {
             return;
         }
         self.probe_at = now + PROBE_PERIOD;
         for node in 0..self.links.count_voters() {
+            if self.awaits_delayed_feed(node, now) {
+                continue;
+            }
             match self.links.poll_probe(node, self.transfers.uplink.get_round_trip(), now) {
                 ProbeStep::Wait => {}
                 ProbeStep::RequestStatus => self.request_status(node, now),
@@ -322,7 +324,7 @@ impl Voters {
     }
 
     pub fn start_feed(&mut self, lease: LeaseId, height: Height, now: Time) {
-        self.feed = Some(LeaseFeed::new(lease, height, now));
+        self.feed = Some(LeaseFeed::new(lease, height, self.last_request_id + 1, now));
         if let Some(leader) = self.leader {
             self.follow_voter(leader, now);
         }
