@@ -4,6 +4,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 ## Defects and limits
 
+- While a path to the ledger has a round trip above 3 s, its executor keeps its lease but stays behind its self-fence, and it cannot replace a connection or register ([delays](path-delays.md#what-remains)).
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
@@ -68,12 +69,10 @@ Read or seen once, without a case.
 
 ## Checks that are weaker than they should be
 
-- The simulator has [exemptions](bugs/bug-105-simulator-excuses-too-much.md#what-remains-excused) besides the assumptions.
-- Its checker has [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms), in about 1 of 4,000 seeds.
+- The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.
 - The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
 - [Recovery](recovery.md) may have made these unnecessary: `Urgency::Silent`, `UploadPriority::Deadline`, `withdraw_mixed` and the deferral of copies. `scripts/check-congestion` has not been run without them.
-- `counts_no_pause_or_partition_toward_an_expiry` allows two blocks for three partitions, because the connected clock runs for 400 ms into each. No test has a partition in every block.
 - `liveness.rs` models time spent executing as a late seal. It cannot show that the driver runs the monitor outside the sequencer's thread.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 

@@ -441,3 +441,8 @@ All 84 patches compiled. 76 ran on `f4c10b3`, and 8 that only a scripted test de
 
 Those three now fail `keeps_applying_across_an_election`, `counts_no_transaction_of_a_later_holder_as_its_own` and `keeps_its_replica_for_a_switch_that_its_feed_shows_late`.
 On `be0bbfd`, with the [narrower exemptions](bugs/bug-105-simulator-excuses-too-much.md), the simulator detected the three new patches, and the 8 earlier ones that were run again.
+
+## The cost of a seed
+
+A seed takes 1.15 s of processor time without the profile-guided build, so 20,000 take 6.4 core-hours. The profile of 24 seeds is flat: no function has over 6%.
+With their callees, the check of watches has 13%, the followers' execution 13%, the verification of signatures 6% and state hashes 6%. Nothing was changed, since no part would gain more than that.

@@ -30,32 +30,33 @@ The [connected clock](../connected-clock.md) removed one more: a lease's 15 s no
 
 ## What remains excused
 
-| Exemption | Where | Without it |
+Only what the guarantees excuse. A third review removed the other exemptions, and kept the checks that are stricter than a promise.
+
+| It excused | Now | Without it |
 |---|---|---|
-| Random delays of up to 2.5 s in each direction make an executor unhealthy. No assumption says so. Such a round trip exceeds the 3 s of a pause. | `delay_connections`, `record_path_faults` | 1 of 64 runs of `--faults connection_delay` loses a lease (seed 710005). An earlier sweep lost 8 of 200. |
-| A revoked delegation may revert, also beside a healthy standby, if any bytes waited on its executor's link, in either direction, in 10 blocks. Bug 62 covers only its own uncommitted bytes. | `check_hand_back`, `has_ledger_backlog` | Counting only the upload, and only pauses of 3 s: 1 of 64 runs of `--faults executor_pause,executor_slow_link,cut_from_leader` fails (seed 710060: the executor is still downloading the grant). With no exemption, 2 of 200 runs with only slow links failed. Counting only the delegation's own bytes was not tried. |
-| A refused checkpoint in the last 10 blocks excuses a revoked delegation's revert, also beside a healthy standby. | `check_hand_back` | Not tried |
-| 10 blocks without credit excuse a revoked delegation's revert, also beside a healthy standby, unless the revoke is automatic and a writer has returned (`check_withdrawal`). The guarantees say so. | `check_hand_back` | If P6 still applies, 2 of 80 runs of `--faults executor_credit_loss,executor_pause,cut_from_clients` fail (seeds 710056 and 710077). |
-| A pause of any length after a revoke counts as a failure, also for the standby. | `record_path_faults` | Counting only pauses of 3 s: 1 of 80 runs of `--faults executor_pause,executor_slow_link,executor_cut_from_leader` fails (seed 710012: pauses of 2.2 s and 0.6 s, and a link of 8 kB/s). |
-| One sample without a route to the leader, at any time since the revoke, counts as a failure. So does a fault of the standby that ended before the deadline. | `check_hand_back` | Not tried |
-| A partner's failure or drain, or a cut between the two, excuses its removal for 6 s after its end. | `check_partner_removal` | Not tried |
-| Random delays that continue after a partner's removal count as a later failure. Recovery then keeps the data (bug 68). | `check_partner_removal` | `standbys/standby-under-intermittent-delays` shows it. |
-| Nothing is asserted about a revert after a detachment that the primary did not request. | `check_partner_removal` | Not tried |
-| The executor may revoke a writer's match for 20 blocks after a cut, a pause, congestion or random delays on its path, and may decide late after any delay on its link to the ledger. | `check_automatic_revokes`, `check_refusal_response` | Not tried |
+| A lost lease under random delays of up to 2.5 s each way | No excuse | It hid a defect: a sudden round trip of 2 s reverted healthy matches. [Delays](../path-delays.md) has the fix. |
+| A revoked delegation's revert beside a healthy standby, after a backlog or a refused checkpoint of its primary | P6 needs a fault of each executor | No failure, since the standby takes over (bug 321) |
+| The same after any fault of the standby since the revoke | Only one in the last 10 blocks, or a lost lease | No failure |
+| Random delays that continue after a partner's removal | No excuse | No failure |
+| Any revert after a detachment that the primary did not request | Judged as a requested one, at the time of its block | No failure. A standby's lost lease is the usual cause: 18 times in 300 seeds. |
+| A revert that is final in its own block | It needs one of the causes that close a recovery | No failure |
+| Any recovery that timed out | Not if it loses a transaction, and the holder's process had no fault for 12 blocks | No failure |
+| A revoke near a third refusal, by two rules | Only if three refusals were outstanding at the height that it names | The two rules had false alarms in 2 of 150 seeds of `corrupt_checkpoints,executor_cut_from_ledger,connection_delay`. |
 
-The patch that tried these removes `mark_executor` from `delay_connections`. In `check_hand_back`, it counts only the blocks in which a link with `senders == own` had a backlog,
-treats 10 blocks without credit as a failure of that executor alone, and records a failure only without a route, after a kill, or in a pause whose whole duration is 3 s or more.
-A change of the logic changes what a seed does, so the counts repeat more reliably than the seeds.
+| Still excused | Why the guarantees do |
+|---|---|
+| A revoked delegation without a standby reverts after a short pause, a delay, a backlog or a refusal. | P5 excludes revoked delegations. After an automatic revoke, the checks of recovery apply. |
+| A revoked delegation reverts beside a standby after 10 blocks without credit, or if both executors have a fault, however short. | A revoke's deadline reverts a match also with a standby, and no single failure has caused that. |
+| A partner's failure, drain or delays, or a cut between the two, excuse its removal for 6 s, and its lost lease does for good. | The later failure of the other executor is a second one. |
+| An automatic revoke up to 20 blocks after a fault on a writer's path | It counts as the owner's. |
 
-## An open failure
+One invariant about lost transactions could have replaced these checks. It would have accepted every needless revert that is recovered, although P5 forbids those, so it was added beside them, in `recoveries.rs`.
 
-Seed 710058 with the faults of the second row fails with the earlier checks too: `P5: healthy executor-14 does not return revoked delegation 26`. On a link of 8 kB/s, a commit that
-began 9 blocks before the revoke restarts on another node, and is never executed. The final checkpoint reaches a follower 10 blocks after the revoke, and no block includes it.
-The likely cause, not confirmed: `client_cut_from_leader` also drops messages between ledger nodes, and the executor does not repeat a forwarded upload whose part, confirmation or
-`UploadedCommit` was lost within the 5 blocks that remain.
+The connected clock counts the first 400 ms of a partition, because no voter can tell that from lost messages. So `counts_no_pause_or_partition_toward_an_expiry` keeps its two blocks.
+`an_outage_in_every_block_counts_400_ms_at_most_and_expires_no_lease_with_a_contact` checks that bound, and that it breaks no promise.
 
-**Tests.** `adds_only_the_duration_of_each_election_after_the_first`, and the injected bug `report-ignored`.
-The case `checks/simulator-excuses-revert-after-delays` is expected to fail. It shows the first exemption on real processes, without a seed: at 2.4 s each way, 4 of 4 executors lose their leases.
+**Tests.** `keeps_every_lease_under_delays_of_up_to_2400_ms_in_each_direction`, `adds_only_the_duration_of_each_election_after_the_first`, the injected bugs `delayed-source-replaced`, `late-registration-after-expiry` and `report-ignored`,
+and the case `checks/simulator-excuses-revert-after-delays`.
 
 ## False alarms
 

@@ -116,6 +116,7 @@ impl World {
             Program::Ledger(node) => node.crash(context),
             Program::Executor(node) => {
                 node.record_counters(context);
+                context.checker.revokes.record_exit(index);
                 Disk::default()
             }
             Program::Client(_) => Disk::default(),

@@ -224,6 +224,18 @@ fn keeps_a_lease_whose_executor_reports_its_demand_within_each_ttl() {
     }
 }
 
+fn partition_voters(node: &mut Node, is_link_open: fn(NodeIndex, NodeIndex) -> bool) {
+    node.is_link_open = is_link_open;
+    run_for(node, 60_000);
+    node.is_link_open = |_, _| true;
+}
+
+const OUTAGES: [fn(&mut Node); 3] = [
+    |node| node.now += Duration::from_secs(60),
+    |node| partition_voters(node, |from, to| from / 2 == to / 2),
+    |node| partition_voters(node, |_, to| to == 1),
+];
+
 #[test]
 fn counts_no_pause_or_partition_toward_an_expiry() {
     let count_live_blocks = |delay_commit: fn(&mut Node), has_elections: bool| {
@@ -241,18 +253,8 @@ fn counts_no_pause_or_partition_toward_an_expiry() {
         };
         (0..).take_while(run_block).count()
     };
-    fn partition_voters(node: &mut Node, is_link_open: fn(NodeIndex, NodeIndex) -> bool) {
-        node.is_link_open = is_link_open;
-        run_for(node, 60_000);
-        node.is_link_open = |_, _| true;
-    }
-    let outages: [fn(&mut Node); 3] = [
-        |node| node.now += Duration::from_secs(60),
-        |node| partition_voters(node, |from, to| from / 2 == to / 2),
-        |node| partition_voters(node, |_, to| to == 1),
-    ];
     let expected_count = count_live_blocks(|_| {}, false);
-    for (index, outage) in outages.into_iter().enumerate() {
+    for (index, outage) in OUTAGES.into_iter().enumerate() {
         for has_elections in [false, true] {
             // The clock runs for 400 ms after the start of each partition.
             let slack_blocks = if index == 0 { 0 } else { 2 };
@@ -261,6 +263,32 @@ fn counts_no_pause_or_partition_toward_an_expiry() {
                 count + slack_blocks >= expected_count,
                 "outage {index}: {count} of {expected_count} blocks"
             );
+        }
+    }
+}
+
+/// No voter can tell the start of a partition from a few lost messages, so the clock counts that.
+#[test]
+fn an_outage_in_every_block_counts_400_ms_at_most_and_expires_no_lease_with_a_contact() {
+    for (index, outage) in OUTAGES.into_iter().enumerate() {
+        let (mut node, lease) = start_cluster();
+        for block_index in 0..40 {
+            // Far less often than a healthy executor's renewals and reports of its demand.
+            if block_index % 6 == 0 {
+                node.send_renewal(lease);
+            }
+            let is_live = run_delayed_block(&mut node, lease, |node| {
+                let get_max_clock = |node: &Node| {
+                    let clocks =
+                        node.peers.iter().map(|peer| peer.liveness.lock_monitor().get_clock());
+                    clocks.fold(get_clock(node), Duration::max)
+                };
+                let clock = get_max_clock(node);
+                outage(node);
+                let counted_time = get_max_clock(node) - clock;
+                assert!(counted_time <= BLOCK_TIME, "outage {index}: {counted_time:?}");
+            });
+            assert!(is_live, "outage {index}, block {block_index}");
         }
     }
 }

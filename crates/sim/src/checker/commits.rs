@@ -63,7 +63,7 @@ impl Checker {
                         !has_left_lease,
                         "P6: the ledger accepts a checkpoint of delegation {number} from an earlier term"
                     );
-                    self.refusals.record_acceptance(number);
+                    self.refusals.record_acceptance(number, self.get_height());
                     *counters.entry("ledger.large_checkpoint").or_default() +=
                         u64::from(checkpoint.delta.len() >= LARGE_CHECKPOINT_BYTES);
                 }

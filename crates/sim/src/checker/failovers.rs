@@ -26,15 +26,16 @@ pub struct ExecutorFault {
     pub failed_executors: BTreeSet<ProcessIndex>,
     /// The sender and the receiver of each link that it blocks.
     pub blocked_links: Vec<[ProcessIndex; 2]>,
-    pub is_drain: bool,
-    /// It delays each message at random, so an executor can look healthy and fail later.
-    pub is_intermittent: bool,
+    /// It is a drain or delays messages, which lets a partner remove the executor although that is healthy.
+    pub permits_removal: bool,
 }
 
 /// The last state of a delegation's group in which it had a standby.
 struct Protection {
     group: GroupInfo,
     executors: [ProcessIndex; 2],
+    /// When the first block without it was published.
+    end_time: Time,
 }
 
 #[derive(Default)]
@@ -103,11 +104,12 @@ impl FailoverHistory {
     /// it must have been healthy too, and have failed later.
     pub(super) fn check_partner_removal(&self, info: &DelegationInfo) {
         let (number, failed) = (info.assignment.number, parse_executor_name(&info.executor));
-        let Some(Protection { group, executors }) = self.protections.get(&number) else { return };
-        let Some(&(request_time, _)) = self.request_times.get(&(failed, group.id, group.epoch))
-        else {
+        let Some(Protection { group, executors, end_time }) = self.protections.get(&number) else {
             return;
         };
+        // Without a request, the standby's lease has expired.
+        let request = self.request_times.get(&(failed, group.id, group.epoch));
+        let request_time = request.map_or(*end_time, |request| request.0);
         let is_cause = |fault: &ExecutorFault| {
             let is_partner_fault = fault.start_time <= request_time
                 && fault.end_time > request_time - FAULT_EFFECT_DURATION
@@ -115,13 +117,12 @@ impl FailoverHistory {
                     partner != failed
                         && fault.executors.contains(&partner)
                         && (fault.failed_executors.contains(&partner)
-                            || fault.is_drain
+                            || fault.permits_removal
                             || fault.blocked_links.contains(&[failed, partner])
                             || fault.blocked_links.contains(&[partner, failed]))
                 });
-            let is_later_failure = fault.failed_executors.contains(&failed)
-                && (fault.start_time > request_time
-                    || (fault.is_intermittent && fault.end_time > request_time));
+            let is_later_failure =
+                fault.failed_executors.contains(&failed) && fault.start_time > request_time;
             is_partner_fault || is_later_failure
         };
         // A partner that has restarted has lost its copy, however long ago that was.
@@ -141,13 +142,20 @@ impl FailoverHistory {
 
 impl Checker {
     /// `infos` are the delegations that were active before the latest block, as of that block.
-    pub(super) fn check_failovers(&mut self, infos: &[DelegationInfo]) {
+    pub(super) fn check_failovers(&mut self, now: Time, infos: &[DelegationInfo]) {
         for info in infos {
             let number = info.assignment.number;
             if let (Some(group), Some(standby)) = (info.group, &info.standby) {
                 let executors = [&info.executor, standby].map(|name| parse_executor_name(name));
-                self.failovers.protections.insert(number, Protection { group, executors });
-            } else if info.end.as_ref().is_some_and(|end| end.reason == EndReason::LeaseExpired) {
+                self.failovers
+                    .protections
+                    .insert(number, Protection { group, executors, end_time: Time::MAX });
+                continue;
+            }
+            if let Some(protection) = self.failovers.protections.get_mut(&number) {
+                protection.end_time = protection.end_time.min(now);
+            }
+            if info.end.as_ref().is_some_and(|end| end.reason == EndReason::LeaseExpired) {
                 self.check_standby_has_expired(number);
                 self.failovers.check_partner_removal(info);
             }

@@ -135,7 +135,7 @@ impl Checker {
             let transactions = self.decode_transactions(&block, counters);
             self.revokes.record_final_revokes(&transactions);
             self.check_automatic_revokes(&infos, &transactions, counters);
-            self.check_failovers(&infos);
+            self.check_failovers(now, &infos);
             self.timers.check_block(&block);
             infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_recoveries(&infos, &transactions, counters);

@@ -19,6 +19,8 @@ use crate::context::Counters;
 
 /// An executor declines an offer whose base has not arrived for this many blocks.
 const MIN_STALL_BLOCKS: u64 = 36;
+/// An executor whose lease has expired registers within this many blocks without a fault.
+const REGISTRATION_BLOCKS: u64 = 12;
 
 struct OpenRecovery {
     /// The first lease of the process that may recover it.
@@ -112,9 +114,10 @@ impl Checker {
                 }
             }
         }
-        for info in
-            infos.iter().filter(|info| get_continuation(info) == Some(&Continuation::Recoverable))
-        {
+        // A revert that is final at once needs a cause too.
+        let is_reverted =
+            |info: &&DelegationInfo| info.end.as_ref().is_some_and(|end| end.is_reverted);
+        for info in infos.iter().filter(is_reverted) {
             let holder = self.recoveries.get_holder(info.assignment.lease);
             self.recoveries
                 .open
@@ -158,6 +161,7 @@ impl Checker {
                         is_timed_out,
                         "recovery: that of delegation {number} closes without a cause"
                     );
+                    self.check_timeout(&info, timeout_blocks);
                     "recovery.timed_out"
                 }
                 Continuation::Successor(_) => "recovery.closed_by_successor",
@@ -208,6 +212,19 @@ impl Checker {
             _ if end.reason == EndReason::Finished => "recovery.of_finish",
             _ => "recovery.after_expiry",
         }
+    }
+
+    /// A holder that can reach the ledger again in time loses nothing that a client saw.
+    fn check_timeout(&self, info: &DelegationInfo, timeout_blocks: u64) {
+        let (number, lease) = (info.assignment.number, info.assignment.lease);
+        let start_height = self.get_height().saturating_sub(REGISTRATION_BLOCKS);
+        assert!(
+            timeout_blocks < REGISTRATION_BLOCKS
+                || self.get_revealed_sequence(number) <= info.committed_sequence
+                || !self.revokes.is_holder_healthy(lease, start_height),
+            "recovery: that of delegation {number} times out although {} is healthy",
+            info.executor
+        );
     }
 
     /// A holder has every transaction that a client saw, unless the ledger refuses its state or its

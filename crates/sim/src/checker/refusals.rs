@@ -14,8 +14,17 @@ struct Refusals {
     term: Option<GroupEpoch>,
     /// The heights of those since the delegation's last accepted checkpoint.
     consecutive_heights: Vec<Height>,
-    /// The last refusal after which a revoke was due.
-    due_height: Option<Height>,
+    /// The last block after which a revoke was no longer due.
+    due_until: Height,
+}
+
+impl Refusals {
+    fn reset_count(&mut self, height: Height) {
+        if self.consecutive_heights.len() >= REVOKE_THRESHOLD {
+            self.due_until = height;
+        }
+        self.consecutive_heights.clear();
+    }
 }
 
 #[derive(Default)]
@@ -41,32 +50,50 @@ impl RefusalHistory {
     ) {
         let refusals = self.refusals.entry(number).or_default();
         if std::mem::replace(&mut refusals.term, term) != term {
-            refusals.consecutive_heights.clear();
+            refusals.reset_count(height);
         }
         refusals.last_height = height;
         refusals.consecutive_heights.push(height);
-        if refusals.consecutive_heights.len() >= REVOKE_THRESHOLD {
-            refusals.due_height = Some(height);
-        }
     }
 
-    pub(super) fn record_acceptance(&mut self, number: DelegationNumber) {
-        self.refusals.entry(number).and_modify(|it| it.consecutive_heights.clear());
+    pub(super) fn record_acceptance(&mut self, number: DelegationNumber, height: Height) {
+        self.refusals.entry(number).and_modify(|refusals| refusals.reset_count(height));
     }
 
     pub(super) fn has_refusal_since(&self, number: DelegationNumber, height: Height) -> bool {
         self.refusals.get(&number).is_some_and(|it| it.last_height >= height)
     }
 
-    /// Whether refusals explain a revoke that the executor decided on at `height`. A late feed can
-    /// put any number of blocks between the two.
+    /// Whether the last refusal was of a primary that followed the one of `term`.
+    pub(super) fn has_refusal_after_term(
+        &self,
+        number: DelegationNumber,
+        term: GroupEpoch,
+    ) -> bool {
+        self.refusals.get(&number).is_some_and(|refusals| refusals.term > Some(term))
+    }
+
+    /// Whether three consecutive refusals were outstanding after the block at `height`, which an
+    /// executor's revoke names.
     pub(super) fn is_revoke_justified(&self, number: DelegationNumber, height: Height) -> bool {
-        self.refusals.get(&number).is_some_and(|it| it.due_height >= Some(height))
-            || self.find_threshold_height(number).is_some()
+        self.refusals.get(&number).is_some_and(|refusals| height < refusals.due_until)
+            || self.find_threshold_height(number).is_some_and(|threshold| threshold <= height)
     }
 
     /// Returns when a revoke became due, unless a checkpoint was accepted since.
     pub(super) fn find_threshold_height(&self, number: DelegationNumber) -> Option<Height> {
         self.refusals.get(&number)?.consecutive_heights.get(REVOKE_THRESHOLD - 1).copied()
     }
+}
+
+#[test]
+fn justifies_a_revoke_only_between_the_third_refusal_and_an_acceptance() {
+    let (mut history, number) = (RefusalHistory::default(), DelegationNumber(1));
+    (10..13).for_each(|height| history.record_refusal(number, None, Height(height)));
+    let check_heights = |history: &RefusalHistory, heights: [u64; 2]| {
+        heights.map(|height| history.is_revoke_justified(number, Height(height)))
+    };
+    assert_eq!(check_heights(&history, [11, 12]), [false, true]);
+    history.record_acceptance(number, Height(20));
+    assert_eq!(check_heights(&history, [19, 20]), [true, false]);
 }

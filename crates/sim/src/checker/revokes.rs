@@ -43,6 +43,8 @@ pub struct RevokeHistory {
     outage_heights: BTreeMap<ProcessIndex, Height>,
     /// A restarted executor has lost what its earlier lease had.
     held_leases: BTreeMap<ProcessIndex, Option<LeaseId>>,
+    /// The process that runs now has held these leases.
+    process_leases: BTreeMap<LeaseId, ProcessIndex>,
     /// The heights at which bytes waited on each executor's link to the ledger.
     backlog_heights: BTreeSet<(ProcessIndex, Height)>,
     /// The heights at which each executor got no credit, as from an overloaded ledger.
@@ -100,6 +102,17 @@ impl RevokeHistory {
 
     pub fn record_lease(&mut self, executor: ProcessIndex, lease: Option<LeaseId>) {
         self.held_leases.insert(executor, lease);
+        self.process_leases.extend(lease.map(|lease| (lease, executor)));
+    }
+
+    pub fn record_exit(&mut self, executor: ProcessIndex) {
+        self.process_leases.retain(|_, holder| *holder != executor);
+    }
+
+    /// Whether the process that held `lease` still runs, and has had no fault since `height`.
+    pub(super) fn is_holder_healthy(&self, lease: LeaseId, height: Height) -> bool {
+        let holder = self.process_leases.get(&lease);
+        holder.is_some_and(|&executor| !self.has_delay_since(executor, height))
     }
 
     pub fn record_backlog(&mut self, executor: ProcessIndex, height: Height) {
@@ -135,8 +148,8 @@ impl Checker {
         self.revokes.writers.insert((client, handle), writer);
     }
 
-    /// A revoke reverts a delegation only if its executor has failed, together with an attached standby,
-    /// or if the ledger or a saturated link could not take the final checkpoint in time.
+    /// A revoke reverts a delegation only if the ledger is overloaded, or if its executor has a
+    /// fault, together with an attached standby.
     fn check_hand_back(&self, info: &DelegationInfo) {
         if !info.end.as_ref().is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
         {
@@ -151,54 +164,55 @@ impl Checker {
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
         let block_count = self.get_height().count_since(revoke_height).min(ttl_blocks);
         let min_blocked_count = (HAND_BACK_BLOCKS * block_count).div_ceil(ttl_blocks);
-        let is_blocked = |name: &String| {
-            [&self.revokes.overload_heights, &self.revokes.backlog_heights].into_iter().any(
-                |heights| {
-                    count_blocks(heights, parse_executor_name(name), revoke_height)
-                        >= min_blocked_count
-                },
-            )
+        let RevokeHistory { overload_heights, backlog_heights, held_leases, .. } = &self.revokes;
+        let is_blocked = |heights| {
+            [&revoked.executor, &info.executor].into_iter().any(|name| {
+                count_blocks(heights, parse_executor_name(name), revoke_height) >= min_blocked_count
+            })
         };
-        let refusal_height = revoke_height.max(self.get_height().saturating_sub(HAND_BACK_BLOCKS));
-        if self.refusals.has_refusal_since(number, refusal_height)
-            || [&revoked.executor, &info.executor].into_iter().any(is_blocked)
-        {
+        // No executor has failed then, and P5 does not cover a revoked delegation.
+        if is_blocked(overload_heights) {
             return;
         }
         let has_failed = |name: &String, lease: LeaseId| {
             let executor = parse_executor_name(name);
             self.revokes.has_outage_since(executor, revoke_height)
-                || self.revokes.held_leases.get(&executor) != Some(&Some(lease))
+                || held_leases.get(&executor) != Some(&Some(lease))
         };
+        let recent_height = revoke_height.max(self.get_height().saturating_sub(HAND_BACK_BLOCKS));
+        let has_refusal = self.refusals.has_refusal_since(number, recent_height);
+        let has_primary_failed = has_failed(&revoked.executor, revoked.assignment.lease);
         assert!(
-            has_failed(&revoked.executor, revoked.assignment.lease)
-                || has_failed(&info.executor, info.assignment.lease),
+            has_primary_failed
+                || has_failed(&info.executor, info.assignment.lease)
+                || has_refusal
+                || is_blocked(backlog_heights),
             "P5: healthy {} does not return revoked delegation {number}",
             revoked.executor
         );
-        if let (Some(standby), Some(lease)) =
-            (&revoked.standby, revoked.group.and_then(|it| it.standby))
-        {
-            // A detachment after the revoke is judged as one before a lease's expiry.
-            let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
-            if previous.and_then(|it| it.group).is_some_and(|group| {
-                group.primary == revoked.assignment.lease && group.standby.is_none()
-            }) {
-                return self.failovers.check_partner_removal(info);
-            }
-            let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
-            let is_primary_partitioned = info.assignment.lease == lease
-                && (revoked.group.as_ref()).is_some_and(|group| {
-                    self.failovers.is_promoted_during_partition(group, executors)
-                });
-            assert!(
-                has_failed(standby, lease)
-                    && (is_primary_partitioned
-                        || has_failed(&revoked.executor, revoked.assignment.lease)),
-                "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
-                revoked.executor
-            );
+        let (Some(standby), Some(group)) = (&revoked.standby, revoked.group) else { return };
+        // A detachment after the revoke is judged as one before a lease's expiry.
+        let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
+        if previous.and_then(|previous| previous.group).is_some_and(|group| {
+            group.primary == revoked.assignment.lease && group.standby.is_none()
+        }) {
+            return self.failovers.check_partner_removal(info);
         }
+        // P6 needs a fault of each. The standby's must fall into the blocks in which it takes over.
+        let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
+        let is_promoted = Some(info.assignment.lease) == group.standby;
+        let has_primary_fault = has_primary_failed
+            || self.revokes.has_delay_since(executors[0], revoke_height)
+            || self.refusals.has_refusal_since(number, revoke_height)
+            || (is_promoted && self.failovers.is_promoted_during_partition(&group, executors));
+        let has_standby_fault = self.revokes.has_delay_since(executors[1], recent_height)
+            || held_leases.get(&executors[1]) != Some(&group.standby)
+            || (is_promoted && self.refusals.has_refusal_after_term(number, group.term));
+        assert!(
+            has_primary_fault && has_standby_fault,
+            "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
+            revoked.executor
+        );
     }
 
     /// An owner's revoke is never withdrawn. An automatic one reverts no delegation whose writer has
@@ -267,9 +281,8 @@ impl Checker {
             }
             let mut decision_height = find_decision_height(info, transactions)
                 .expect("an executor's revoke started the revocation");
-            if self
-                .refusals
-                .is_revoke_justified(number, decision_height.saturating_sub(DECISION_BLOCKS))
+            if (0..=DECISION_BLOCKS)
+                .any(|delay| self.refusals.is_revoke_justified(number, decision_height + delay))
             {
                 *counters.entry("delegation.revoked_after_refusals").or_default() += 1;
                 continue;

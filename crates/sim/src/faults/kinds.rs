@@ -235,7 +235,6 @@ impl Faults {
         let index = self.pick_target(EXECUTORS.start..CLIENTS.end, world)?;
         world.context.write_trace(index, format_args!("delay connections"));
         world.context.network.delay_fault_counts[index] += 1;
-        self.mark_executor(index);
         self.add_undo(Undo::RestoreConnections(index))
     }
 

@@ -127,15 +127,13 @@ impl Faults {
         if start(self, world).is_some() {
             world.context.increment_counter(name);
             let (executors, start_time) = (self.targets.clone(), world.context.now);
-            let (end_time, is_intermittent) = (self.end_time, name == "fault.connection_delay");
             let mut fault = ExecutorFault {
                 executors,
                 start_time,
-                end_time,
+                end_time: self.end_time,
                 failed_executors: BTreeSet::new(),
                 blocked_links: Vec::new(),
-                is_drain: name == "fault.executor_drain",
-                is_intermittent,
+                permits_removal: matches!(name, "fault.executor_drain" | "fault.connection_delay"),
             };
             for (_, undo) in &self.undos[undo_count..] {
                 match *undo {
