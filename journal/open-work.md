@@ -24,7 +24,6 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 Nodes keep their records in [the store](record-store.md#nodes-on-the-store). These limits remain:
 
-- A transfer, a backup or a scrub keeps one version of the store, and fjall then keeps every later file too. So the disk grows at the store's write rate for as long as one lasts.
 - An empty voter loads the genesis import before it fetches a state, since the handshake needs its hash.
 - Snapshots and backups of the format versions 1 and 2 are migrated in memory.
 - A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.

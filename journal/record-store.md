@@ -90,6 +90,7 @@ compaction. The write figures are those of the last three quarters. One run each
 - A worker does one compaction step for each ingestion, however many are due. After a failure it only logs and exits, and ingestion continues. So the store has no worker, and compacts before each batch.
 - It does not verify the checksum of its list of tables: a flipped bit aborted the process. The store verifies it first. After that, a flip in each byte of a small store gave either the right entries or a corruption error.
 - It deletes a keyspace whose `current` file is missing, and treats a directory without `version` as new.
+- A snapshot keeps every later table too, so a slow transfer would fill the disk at the rate of the compactions. The store pins the tables of one version instead, and reads them through `lsm-tree`.
 - These fixes use undocumented methods, so the version is pinned.
 
 The state benchmark on it, with 10 million scattered records in the page cache and no prefetching, one run: 750 starts took 425 ms, a read of a live match 6 µs, and of another record 8 µs.

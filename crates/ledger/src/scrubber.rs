@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::sequencer_thread::Input;
 
-/// Leaves the disk to the log. A slower scrub would retain more of the files that compactions replace.
+/// Leaves the disk to the log. A slower scrub would retain more of the tables that compactions replace.
 const BYTES_PER_SECOND: f64 = 100e6;
 const MIN_SLEEP: Duration = Duration::from_millis(10);
 const MIN_INTERVAL: Duration = Duration::from_secs(3600);

@@ -10,16 +10,15 @@ mod directory;
 mod errors;
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
-use fjall::{Readable, Snapshot};
 use leasehold_ledger_state::{Page, RecordStore, SharedPage, StoreChange};
 use leasehold_protocol::Height;
 
-use self::database::Database;
 pub use self::database::MAX_OPEN_FILES;
 pub use self::database::verify_manifests;
+use self::database::{Database, PinnedTables};
 pub use self::directory::StoreDirectory;
 pub use self::errors::convert_read_error;
 use self::errors::{add_directory, create_corruption_error};
@@ -30,15 +29,17 @@ const FORMAT_VERSION: u8 = 1;
 const HEIGHT_KEY: &[u8] = &[0xff];
 
 struct Shared {
+    /// Dropping the tables of an old version deletes files, which the next batch does for the readers.
+    retired_tables: Mutex<Vec<Arc<PinnedTables>>>,
     database: Database,
     /// The number of the version that accepts a batch. After a failed batch none does, because the
     /// files may have either height.
     writable_number: Mutex<Option<u64>>,
 }
 
-/// One version of the store. It keeps its files, so old versions cost disk space.
+/// One version of the store. It keeps its files, which are at most another copy of the store.
 pub struct DiskStore {
-    snapshot: Snapshot,
+    tables: Arc<PinnedTables>,
     height: Height,
     /// Counts the batches since the store was opened.
     number: u64,
@@ -83,11 +84,12 @@ impl DiskStore {
     pub fn open(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
         let open_directory = || {
             let database = Database::open(directory, cache_bytes)?;
-            let snapshot = database.create_snapshot();
-            let value = snapshot.get(&database.keyspace, HEIGHT_KEY).map_err(convert_read_error)?;
-            let height = decode_height(value.as_deref().unwrap_or_default())?;
-            let shared = Arc::new(Shared { database, writable_number: Mutex::new(Some(0)) });
-            Ok(Self { snapshot, height, number: 0, shared })
+            let tables = Arc::new(database.pin_tables());
+            let height =
+                decode_height(tables.find_value(HEIGHT_KEY)?.as_deref().unwrap_or_default())?;
+            let (retired_tables, writable_number) = (Mutex::default(), Mutex::new(Some(0)));
+            let shared = Arc::new(Shared { retired_tables, database, writable_number });
+            Ok(Self { tables, height, number: 0, shared })
         };
         open_directory().map_err(|error| add_directory(error, directory))
     }
@@ -101,8 +103,8 @@ impl DiskStore {
         height: Height,
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> io::Result<Self> {
-        let Shared { database, writable_number } = &*self.shared;
-        let mut writable_number = writable_number.lock().expect("no thread panics with the lock");
+        let Shared { retired_tables, database, writable_number } = &*self.shared;
+        let mut writable_number = lock_mutex(writable_number);
         if height < self.height
             || writable_number.take_if(|&mut number| number == self.number).is_none()
         {
@@ -113,28 +115,39 @@ impl DiskStore {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let retired_tables = std::mem::take(&mut *lock_mutex(retired_tables));
+        drop(retired_tables);
         // Compaction comes first, so that its failure never follows a complete batch.
         database.compact_tables()?;
         database.write_batch(changes.chain([encode_height(height)]).map(Ok))?;
         let number = *writable_number.insert(self.number + 1);
         Ok(Self {
-            snapshot: database.create_snapshot(),
+            tables: Arc::new(database.pin_tables()),
             height,
             number,
             shared: self.shared.clone(),
         })
     }
 
-    fn convert_read_error(&self, error: fjall::Error) -> io::Error {
-        add_directory(convert_read_error(error), &self.shared.database.directory)
+    fn add_directory(&self, error: io::Error) -> io::Error {
+        add_directory(error, &self.shared.database.directory)
     }
+}
+
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        lock_mutex(&self.shared.retired_tables).push(self.tables.clone());
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics with the lock")
 }
 
 impl RecordStore for DiskStore {
     fn find_page(&self, key: &[u8]) -> io::Result<SharedPage> {
-        let value = self.snapshot.get(&self.shared.database.keyspace, key);
-        let value =
-            value.map_err(|error| self.convert_read_error(error))?.filter(|_| key < HEIGHT_KEY);
+        let value = self.tables.find_value(key).map_err(|error| self.add_directory(error))?;
+        let value = value.filter(|_| key < HEIGHT_KEY);
         Ok(value.map(|value| Page::from_entry(key, &value)).unwrap_or_default().into())
     }
 
@@ -150,9 +163,8 @@ impl RecordStore for DiskStore {
     ) -> io::Result<Vec<SharedPage>> {
         let (mut pages, mut page, end) = (Vec::new(), Page::default(), end.min(HEIGHT_KEY));
         let range = start.min(end)..end;
-        for entry in self.snapshot.range(&self.shared.database.keyspace, range) {
-            let (key, value) =
-                entry.into_inner().map_err(|error| self.convert_read_error(error))?;
+        for entry in self.tables.iterate_range(range) {
+            let (key, value) = entry.map_err(|error| self.add_directory(error))?;
             while !page.try_push(&key, &[&value]) {
                 pages.push(std::mem::take(&mut page).into());
                 if pages.len() >= max_count {
@@ -170,7 +182,7 @@ impl RecordStore for DiskStore {
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> io::Result<Arc<dyn RecordStore>> {
         let result = self.write_changes(height, changes);
-        Ok(Arc::new(result.map_err(|error| add_directory(error, &self.shared.database.directory))?))
+        Ok(Arc::new(result.map_err(|error| self.add_directory(error))?))
     }
 
     fn is_durable(&self) -> bool {

@@ -165,9 +165,10 @@ fn each_version_keeps_its_entries_through_later_batches_and_compactions() {
 }
 
 #[test]
-fn frees_the_files_of_dropped_versions() {
+fn frees_the_files_of_dropped_versions_while_an_older_one_is_in_use() {
     let (_parent, directory) = create_directory();
     let mut store: Arc<dyn RecordStore> = Arc::new(create_store(&directory, 3000).unwrap());
+    let first = store.clone();
     let sizes = Vec::from_iter((1..=60).map(|height| {
         store = write_batch(&*store, height, 3000).unwrap();
         let files = list_files(&directory.join("keyspaces"));
@@ -177,6 +178,7 @@ fn frees_the_files_of_dropped_versions() {
         sizes[40..].iter().max().unwrap() * 4 < sizes[..20].iter().max().unwrap() * 5,
         "{sizes:?}"
     );
+    assert_eq!(read_entries(&*first, 3000).unwrap(), compute_entries(0, 3000));
 }
 
 #[test]
