@@ -6,6 +6,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 - While a path to the ledger has a round trip above 3 s, its executor keeps its lease but stays behind its self-fence, and it cannot replace a connection or register ([delays](path-delays.md#what-remains)).
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
+- On an uplink of 80 kbit/s that clients share, each recovered match's snapshot delays the renewals by 3 s, which can cost the new lease too ([bug 245](bugs/bug-245-slowdown-with-deep-queue.md#the-cases-later-failures)).
+  An executor declines the recovery of a delegation that it had not loaded when its lease expired, although nothing was applied. A handle without `auto_resume` then closes.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - On a strict budget, a mass revoke among many served matches with alternating numbers, or its withdrawal, costs a write per match of the smaller set (bug 172).
@@ -34,7 +36,6 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 Read or seen once, without a case.
 
-- `leases/slowdown-with-deep-queue-costs-lease` (bug 245) failed its one run on `31e8d11f`, beside other cases. All 8 matches were recovered and nothing rolled back, but the last transactions got `overloaded`, after a wait of 202 s.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
@@ -71,7 +72,6 @@ Read or seen once, without a case.
 - The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.
 - The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
-- [Recovery](recovery.md) may have made these unnecessary: `Urgency::Silent`, `UploadPriority::Deadline`, `withdraw_mixed` and the deferral of copies. `scripts/check-congestion` has not been run without them.
 - `liveness.rs` models time spent executing as a late seal. It cannot show that the driver runs the monitor outside the sequencer's thread.
 - The throttling of retransmissions and of standby copies under congestion (bug 62) has no deterministic test.
 

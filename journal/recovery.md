@@ -22,3 +22,17 @@ Now the last primary may commit its log afterwards, unless anything has used the
 | A timer in the client | A handle that reported `rolled_back` could be contradicted by a later commit. |
 
 **Cost.** A write during the recovery still abandons the match. A match whose two executors died reports its rollback 8 s later.
+
+## What it replaced
+
+Four mechanisms served checkpoints that race a revoke's deadline, and we expected recovery to replace them all. Each was turned off in a temporary build.
+Without all four, `scripts/check-congestion` reverted nothing at queues of 300 and 10 ms, nor at 10 ms without standbys, in one run each. `revokes/auto-revoke-under-lossy-congestion` reverted nothing in 13 runs
+without one or more of them, down to 600 kbit/s. So only the engine's tests, whose links are slower, tell them apart.
+
+| Mechanism | Without it | Decision |
+|---|---|---|
+| Copies to new standbys wait for such checkpoints | No test or case changes. | Deleted |
+| `list_slow_revoked` | | Replaced in [bug 321](bugs/bug-321-revoke-reverts-protected-match.md) |
+| `UploadPriority::Deadline` | Behind 18 s of other checkpoints, an owner's revoke reverts 12 of 12 matches instead of none. No recovery follows that revoke. | Kept |
+| `withdraw_mixed` | The same | Kept |
+| `Urgency::Silent` | A match of 160 KiB on a full link of 27 kB/s reverts instead of returning. Its recovery takes 37 blocks, in which any write abandons it. | Kept. Commit `b9a123e8` removes it, and the next restores it. |

@@ -12,3 +12,17 @@
 | Any arriving byte of a commit renews the lease | Unsigned, old bytes would keep a dead executor's lease for as long as its queue drains, against P4. |
 
 - **Test.** The case `leases/slowdown-with-deep-queue-costs-lease`.
+
+## The case's later failures
+
+One run ended with `overloaded` after 202 s, although all matches were recovered. Of four more runs, two of them traced, two failed. None rolled a transaction back.
+
+- **`overloaded` was the case's error.** A handle refuses new transactions beyond a backlog of 2 s, as documented, and one still had 1.5 MB to send. The case submitted its last transaction only once. It now repeats it, within the same 60 s.
+- **The wait.** A recovery of 30 kB takes 3.6 s of the link until the first match resumes, and then about 15 s. Each resumed match gets a snapshot of 30 kB, which is 3 s of queue, and its writes need TCP's acknowledgements.
+  The feed then times out, and the executor probes all voters and changes its route. The output throttle does nothing here, because on so short a path its rate is above the link's ([bug 309](bug-309-throttle-silences-nearby-clients.md)).
+- **A second expiry.** In one run that queue cost the new lease too. Three successors had started but were not loaded yet, so the executor declined their recoveries, and their handles closed.
+
+| Design | Why it was not built |
+|---|---|
+| Opens wait while recoveries upload on a slow link | The executor would not respond to its clients for minutes, which breaks P4, and they would have it revoked. |
+| Snapshots at half of the measured rate to the ledger | If only that path is slow, 1,000 opens of 3 kB would take 12 minutes. |
