@@ -7,7 +7,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - While a path to the ledger has a round trip above 3 s, its executor keeps its lease but stays behind its self-fence, and it cannot replace a connection or register ([delays](path-delays.md#what-remains)).
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - On an uplink of 80 kbit/s that clients share, each recovered match's snapshot delays the renewals by 3 s, which can cost the new lease too ([bug 245](bugs/bug-245-slowdown-with-deep-queue.md#the-cases-later-failures)).
-  An executor declines the recovery of a delegation that it had not loaded when its lease expired, although nothing was applied. A handle without `auto_resume` then closes.
+  An executor declines the recovery of a delegation with a standby that it had not loaded when its lease expired, although nothing was applied. A handle without `auto_resume` then closes.
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - On a strict budget, a mass revoke among many served matches with alternating numbers, or its withdrawal, costs a write per match of the smaller set (bug 172).
@@ -36,6 +36,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 Read or seen once, without a case.
 
+- If an executor dies while its registration is in flight, its successor names the lease before that one. The matches of the unknown lease then stay recoverable until their timeout, and the simulator reports "recoverable after a final end": 1 of about 500 seeds.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.

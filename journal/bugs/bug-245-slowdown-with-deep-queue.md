@@ -20,7 +20,9 @@ One run ended with `overloaded` after 202 s, although all matches were recovered
 - **`overloaded` was the case's error.** A handle refuses new transactions beyond a backlog of 2 s, as documented, and one still had 1.5 MB to send. The case submitted its last transaction only once. It now repeats it, within the same 60 s.
 - **The wait.** A recovery of 30 kB takes 3.6 s of the link until the first match resumes, and then about 15 s. Each resumed match gets a snapshot of 30 kB, which is 3 s of queue, and its writes need TCP's acknowledgements.
   The feed then times out, and the executor probes all voters and changes its route. The output throttle does nothing here, because on so short a path its rate is above the link's ([bug 309](bug-309-throttle-silences-nearby-clients.md)).
-- **A second expiry.** In one run that queue cost the new lease too. Three successors had started but were not loaded yet, so the executor declined their recoveries, and their handles closed.
+- **A second expiry.** That queue can cost the new lease too. Successors had then started but were not loaded yet, so the executor declined their recoveries, and their handles closed: 3 of 6 runs of the corrected case failed so.
+  Now it recovers such a delegation from its base. The proof that it applied nothing is that the number exceeds all that the process has served, and that the delegation has no group.
+  The case then passed 6 of 6 runs, none of which had a second expiry. `continues_a_match_that_it_had_not_loaded` has one.
 
 | Design | Why it was not built |
 |---|---|

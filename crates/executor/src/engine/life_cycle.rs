@@ -88,7 +88,9 @@ impl Engine {
                 Some(promoted) => self.delegations.install_base(promoted, grant, now),
                 None => {
                     let index = self.delegations.insert_grant(grant, terms, now);
-                    self.serve_delegation(index, group, now);
+                    if !self.accept_loaded_offer(index) {
+                        self.serve_delegation(index, group, now);
+                    }
                     index
                 }
             };
@@ -121,6 +123,7 @@ impl Engine {
 
     /// Starts the program of a new row of the table, and its replication.
     fn serve_delegation(&mut self, index: DelegationIndex, group: Option<GroupId>, now: Time) {
+        self.recoveries.record_attempt(self.delegations[index].assignment.number);
         self.channels.presence.add_delegation(index, &mut self.delegations[index]);
         self.programs.add_match(self.delegations.get_incarnation(index), &self.delegations[index]);
         if let Some((group, (standby, mut context))) = group.zip(self.borrow_standby(now)) {

@@ -2,7 +2,8 @@
 //!
 //! A retained state is frozen: no channel, timer or stream refers to it. An offer makes it a row of
 //! the table again, under the reserved number, which no client can open. That row gets its base as
-//! a promoted one does, and its one checkpoint is final.
+//! a promoted one does, and its one checkpoint is final. A delegation that reverted before this
+//! executor had loaded it has no state besides that base, and is recovered from it.
 
 use std::collections::BTreeMap;
 
@@ -46,6 +47,10 @@ pub(super) struct Recoveries {
     has_new_offer: bool,
     /// The reserved numbers that the feed has yet to close, with the height of their next decline.
     declined: BTreeMap<DelegationNumber, Height>,
+    /// This process has neither served a delegation with a greater number, nor failed to load one.
+    max_attempted_number: Option<DelegationNumber>,
+    /// The offers for the greater numbers while their bases load, by the reserved number.
+    loading: BTreeMap<DelegationNumber, Box<RecoveryOffer>>,
 }
 
 impl Recoveries {
@@ -71,6 +76,16 @@ impl Recoveries {
     /// The ledger has ended the offer with the reserved `number`, if that is one.
     pub fn remove_offer(&mut self, number: DelegationNumber) {
         self.declined.remove(&number);
+        self.loading.remove(&number);
+    }
+
+    pub fn record_attempt(&mut self, number: DelegationNumber) {
+        self.max_attempted_number = self.max_attempted_number.max(Some(number));
+    }
+
+    /// Whether no client can have seen a transaction. In a group, another executor may have served one.
+    fn is_unserved(&self, offer: &RecoveryOffer) -> bool {
+        offer.term.is_none() && Some(offer.reverted_number) > self.max_attempted_number
     }
 }
 
@@ -113,6 +128,7 @@ impl Engine {
     /// Follows the end of the lease, in whose last blocks this executor may have been promoted.
     pub(super) fn retain_replicas(&mut self) {
         self.recoveries.declined.clear();
+        self.recoveries.loading.clear();
         for (term, members) in self.standby.replicas.take_members() {
             for (number, ReplicaMember { state, timer, .. }) in members {
                 let (failure, program_error) = (None, None);
@@ -134,6 +150,10 @@ impl Engine {
         let (notice, recoveries) = (offer.notice.clone(), &mut self.recoveries);
         recoveries.has_new_offer = true;
         let retained = recoveries.retained.remove(&offer.reverted_number);
+        if retained.is_none() && recoveries.is_unserved(&offer) {
+            recoveries.loading.insert(notice.number, offer);
+            return self.voters.transfers.loader.add_grant(height, notice);
+        }
         let retained = retained.filter(|retained| retained.term == offer.term);
         let Some((mut retained, lease)) = retained.zip(self.lease.get_id()) else {
             self.voters.transfers.loader.skip_grant(&notice);
@@ -157,6 +177,24 @@ impl Engine {
         // Unlike `Moved`, this continues here if no other executor has registered again yet.
         let ending = retained.failure.unwrap_or(Ending::Rebalanced);
         self.delegations.end_delegation(index, ending, Urgency::Final);
+    }
+
+    /// Ends a row that was just loaded, if it is that of an offer. Returns whether it is.
+    pub(super) fn accept_loaded_offer(&mut self, index: DelegationIndex) -> bool {
+        let number = self.delegations[index].assignment.number;
+        let Some(offer) = self.recoveries.loading.remove(&number) else { return false };
+        self.delegations[index].offer = Some(offer);
+        self.delegations.end_delegation(index, Ending::Rebalanced, Urgency::Final);
+        true
+    }
+
+    /// As `decline_offers`, for `numbers` that have no row yet.
+    pub(super) fn decline_loading_offers(&mut self, numbers: &mut Vec<DelegationNumber>) {
+        let offered = numbers.extract_if(.., |number| self.recoveries.loading.contains_key(number));
+        for number in Vec::from_iter(offered) {
+            self.remove_offered(number);
+            self.queue_decline(number);
+        }
     }
 
     /// Declines the offers among `indexes`, which no revoke can end. Returns the other delegations.

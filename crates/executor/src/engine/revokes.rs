@@ -109,6 +109,7 @@ impl Engine {
                 _ => {}
             }
         }
+        self.decline_loading_offers(&mut unserved);
         if !indexes.is_empty() || !unserved.is_empty() {
             self.voters.transfers.loader.revoke_height = height + REVOKE_RETRY_BLOCKS;
         }
@@ -122,6 +123,7 @@ impl Engine {
 
     /// Revokes delegations that are not in the table, and that started at or before `height`.
     pub(super) fn revoke_unserved(&mut self, numbers: &[DelegationNumber], height: Height) {
+        numbers.iter().for_each(|&number| self.recoveries.record_attempt(number));
         let Some(lease) = self.lease.get_id() else { return };
         let max_length =
             self.delegations.get_budget().max_delegations_per_write.min(ITEMS_PER_WRITE);

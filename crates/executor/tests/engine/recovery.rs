@@ -71,6 +71,54 @@ fn recovers_a_finish_that_it_had_acknowledged() {
     assert_eq!(fixture.read_value("m/0").unwrap(), b"applied");
 }
 
+/// Returns a delegation that has started and reverted in a partition, which has just ended.
+fn revert_before_load(fixture: &mut Fixture) -> Assignment {
+    fixture.is_partitioned = true;
+    let recovery_timeout_ms = Some(20_000);
+    let assignment =
+        fixture.delegate_with(Delegate { recovery_timeout_ms, ..create_delegate("m", 1) });
+    fixture.run_blocks(20);
+    assert_eq!(get_continuation(fixture, assignment), Continuation::Recoverable);
+    // The feed of the expired lease is gone, and with it the grant.
+    (fixture.is_partitioned, fixture.min_feed_height) = (false, fixture.state.get_height());
+    assignment
+}
+
+#[test]
+fn continues_a_match_that_it_had_not_loaded() {
+    let mut fixture = Fixture::new();
+    let assignment = revert_before_load(&mut fixture);
+    fixture.run_blocks(20);
+    let end = get_recovery(&fixture, assignment).end.unwrap();
+    let open = create_open(end.continuation.get_successor().unwrap());
+    let (mut writer, _) = fixture.open_with_fence(open).unwrap();
+    assert_eq!(fixture.apply(&mut writer, &encode_put(0, b"first")), Ok(Sequence(1)));
+}
+
+#[test]
+fn declines_a_match_that_it_had_not_loaded_if_the_base_does_not_arrive() {
+    let mut fixture = Fixture::new();
+    let assignment = revert_before_load(&mut fixture);
+    fixture.holds_grants = true;
+    fixture.run_blocks(150);
+    assert_eq!(get_continuation(&fixture, assignment), Continuation::Resumable);
+    assert_eq!(fixture.engine.get_status(fixture.now).counters.lost_leases, 1);
+}
+
+#[test]
+fn declines_a_match_that_it_has_served_and_whose_state_it_has_dropped() {
+    let mut fixture = Fixture::new();
+    let mut game = Match::start(&mut fixture, "m");
+    fixture.commit_refusal = Some(Error::Invalid("injected".to_owned()));
+    game.write_bytes(&mut fixture, 8);
+    while fixture.get_info(game.assignment).end.is_none() {
+        fixture.run_blocks(1);
+    }
+    fixture.commit_refusal = None;
+    fixture.run_blocks(10);
+    assert_eq!(get_continuation(&fixture, game.assignment), Continuation::Resumable);
+}
+
 #[test]
 fn discards_a_state_for_which_no_offer_arrives() {
     let mut fixture = Fixture::new();
