@@ -17,7 +17,7 @@ A checkpoint reports a success exactly if its sequences include that transaction
 | A failure is not in the log | A log entry | It changes nothing. The ledger either has it before a promotion, or refuses that checkpoint, and the standby then tries again. |
 | A second export, which is optional | A special slot in `leasehold_call_v1` | A deployed module would take it for an input. |
 | Upgrades have their own queue, behind the ticks | The timer's next run | A period can be hours, or absent. In the ticks' queue, thousands of migrations that are due at once would precede every later tick. |
-| A match that starts from a grant with a pending upgrade runs nothing before it | The old program runs until the new one has compiled, as after a promotion ([bug 318](bugs/bug-318-failover-stops-match-during-replacement.md)) | That program may be the one that failed. |
+| A match that is resumed with a pending upgrade runs nothing before it | The old program runs until the new one has compiled, as after a promotion ([bug 318](bugs/bug-318-failover-stops-match-during-replacement.md)) | That program may be the one that failed. |
 
 The primary waits for its standby's compilation for at most 20 s, because another owner's module in the group can delay it.
 

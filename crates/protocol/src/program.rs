@@ -76,6 +76,8 @@ pub struct ProgramUpgrade {
     /// Until a checkpoint has the result: the program of the committed state. `ProgramTerms::hash`
     /// is the new one meanwhile, and becomes this again if the upgrade fails.
     pub previous: Option<ProgramHash>,
+    /// The previous program runs nothing more, because it may be why a predecessor was resumed.
+    pub stops_previous: bool,
 }
 
 /// A checkpoint with a success has the upgrade's transaction, and no earlier checkpoint has.

@@ -233,6 +233,26 @@ fn promoted_standby_runs_the_previous_program_until_the_new_one_has_compiled() {
 }
 
 #[test]
+fn moved_match_runs_the_previous_program_until_the_new_one_has_compiled() {
+    let (mut cluster, assignment, hash) = start_counter(false);
+    // This match keeps the previous program compiled on the other executor.
+    let placement = Placement { executor: Some("executor-2".to_owned()), ..Placement::default() };
+    let other = Delegate { placement, ..create_match("other", &assemble_counter(), None) };
+    cluster.submit(Body::Delegate(other));
+    cluster.run_blocks(4);
+    cluster.executors.iter_mut().for_each(|fixture| fixture.holds_compilations = true);
+    replace_program(&mut cluster, assignment, hash);
+    cluster.executors[0].engine.start_drain();
+    cluster.run_blocks(8);
+    let end = cluster.executors[1].get_info(assignment).end.unwrap();
+    let Continuation::Successor(successor) = end.continuation else { panic!("{end:?}") };
+    assert!(count_applied_ticks(&cluster, 1) > 0);
+    assert_eq!(count_applied_migrations(&mut cluster, 1, successor), 0);
+    cluster.executors[1].holds_compilations = false;
+    assert_switched_once(&mut cluster, successor, hash);
+}
+
+#[test]
 fn successor_keeps_the_previous_program_if_its_host_cannot_compile_the_new_one() {
     let (mut cluster, assignment, hash) = start_counter(false);
     cluster.executors[0].holds_compilations = true;

@@ -25,7 +25,10 @@ impl State {
         change: ProgramChange,
         placement: &Placement,
     ) -> Delegation {
-        let terms = self.change_program(predecessor.terms.clone(), change);
+        let mut terms = self.change_program(predecessor.terms.clone(), change);
+        let is_move = terms.upgrade == predecessor.terms.upgrade
+            && predecessor.end.as_ref().is_none_or(|end| end.reason == EndReason::Moved);
+        terms.upgrade.stops_previous |= terms.upgrade.previous.is_some() && !is_move;
         let inherit_slot = |old: &SlotState| SlotState { count: 0, epoch_starts: vec![], ..*old };
         let skipped_ms = match self.get_rules().postpones_ticks_after_restore {
             true => {

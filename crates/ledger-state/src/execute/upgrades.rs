@@ -23,6 +23,7 @@ impl State {
             Some(hash) if self.get_rules().upgrades_programs => ProgramUpgrade {
                 number: terms.upgrade.number + 1,
                 previous: terms.get_committed_program().filter(|&previous| previous != hash),
+                stops_previous: false,
             },
             _ => terms.upgrade,
         };
@@ -87,6 +88,7 @@ impl PendingBlock {
         if terms.upgrade.number == result.number
             && let Some(previous) = terms.upgrade.previous.take()
         {
+            terms.upgrade.stops_previous = false;
             if let Some(program) = terms.program.as_mut().filter(|_| result.error.is_some()) {
                 program.hash = previous;
             }

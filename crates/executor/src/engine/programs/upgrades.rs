@@ -47,15 +47,15 @@ impl Match {
 }
 
 impl Programs {
-    /// A pending upgrade precedes every call and tick, because a grant does not say whether the
-    /// previous program has failed. Only a promoted match does not wait for a compilation.
+    /// A pending upgrade precedes every call and tick. A match that has only changed its executor does
+    /// not wait for a compilation.
     pub(super) fn acquire_initial_modules(
         &mut self,
         delegation: &Delegation,
     ) -> (Rc<Module>, Option<Box<PendingUpgrade>>) {
         let (module, mut upgrade) = self.acquire_modules(delegation, None);
         if let Some(upgrade) = &mut upgrade
-            && delegation.is_promoted
+            && !delegation.terms.upgrade.stops_previous
             && !matches!(*upgrade.module.borrow_state(), ModuleState::Ready(_))
         {
             upgrade.standby_deadline = Some(Time::ZERO);
