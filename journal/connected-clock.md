@@ -20,7 +20,7 @@ The voters keep the maximum of each. A lease expires early if its contact is a T
 3. So the fence has passed once `renewal_height` has elapsed. It has also passed a TTL after both the term's start and the last commit's arrival, which saves two slow blocks.
 
 An automatic revoke ends once its height has elapsed: the fence moves only in feed order, so an executor has seen the revoke or is past its fence.
-That argument holds for an owner's revoke too. Its deadline stays in blocks, because with blocks of 4 s a healthy executor would get one block for its final checkpoint.
+That argument holds for an owner's revoke too ([bug 61](bugs/bug-61-slow-disks-delay-revert.md#revokes)).
 
 ## Options
 

@@ -51,5 +51,32 @@ That review also found that the rule counted repeated outages as slow blocks (`l
 
 The [connected clock](../connected-clock.md) replaced the leader's own measurement of silence, and fixed what remained for a silent executor under one leader. Its tests are `expires_a_silent_lease_within_15_s_with_blocks_of_up_to_4500_ms` and its neighbours in `ledger-core/tests/node/liveness.rs`, and `sim/tests/expiries.rs`. Blocks above 4.5 s are now an assumption.
 
-The rest is open: an election allows 2 s per block, an executor that only its clients have lost about 0.8 s, and an owner's revoke counts blocks.
-The expected failure `revokes/slow-blocks-delay-owners-revoke` shows the last: 27.7 s with syncs of 1.5 s, against 6.5 s with syncs of 100 ms. Load can only lengthen its 15 blocks, so its verdict does not depend on it.
+## Revokes
+
+An owner's revoke counted 15 blocks: 27.7 s with syncs of 1.5 s. Clients that had lost an executor needed about 4 blocks to see a renewal, 2 for the report, 2 for the revoke and 1 for the final checkpoint.
+
+| Step | Now |
+|---|---|
+| A revoke's deadline | A TTL and one block time after its arrival at the leader (`builder/revoke_timer.rs`), once the executor's demand shows that it has processed the revoke. Otherwise the elapsed height decides, as for an automatic one. |
+| The client's evidence | If a query waits 0.8 s for a block, it polls with linearizable reads. If those show slow blocks, it reports without having seen a renewal. |
+| The report | An owner then uses the players' query, which costs no write, also if the executor is dead. The leader passes it on at once, and not with the next demand. |
+| The final checkpoint | After a block above 3 s, the executor schedules it with the revoke, so that one block has both. If it arrives first, the match moves. |
+| The wait for a move | 1.6 s and 2 blocks, instead of 4 blocks |
+
+| Option for the deadline | Result |
+|---|---|
+| The elapsed height alone | It counts from the revoke's publication, which adds two blocks. The bound from the call would hold only up to blocks of 2.2 s. |
+| The last block that can meet 15 s, by the recent block time | Uneven blocks defeat the prediction. |
+| The arrival | Chosen. It costs a healthy executor its retries: with blocks above 3.2 s it may have only one block for its final checkpoint. |
+
+An election would use up that time without any block, so a new leader spares final revokes for 3 s.
+
+**Tests.** `ends_a_revoke_within_15_s_of_its_arrival_with_blocks_of_up_to_4500_ms` and its neighbours, `returns_the_matches_of_an_unreachable_executor_in_time_while_blocks_are_slow`,
+and the cases `revokes/slow-blocks-delay-owners-revoke` (8.8 s) and `revokes/slow-blocks-delay-automatic-revoke`.
+
+**Still open.**
+
+- If clients have lost an executor that cannot commit the final checkpoint either, the records return after 4.2 s of silence, the deadline of 6.4 s and two blocks, and a standby or `reassign` adds two.
+  The simulator passed with syncs of up to 1.2 s, and 2 of 8 runs failed with 1.8 s. `revokes/slow-blocks-and-uplink-delay-automatic-revoke` takes 19.7 s with syncs of 4 s. Above 3.6 s only a revert in the revoke's own block could meet the bound.
+- A new leader knows no arrival times, so an election allows 2 s per block. Terms shorter than 3 s leave an owner's revoke to its height. A reservation counts blocks.
+- The deadline's extra block time lets the most uneven blocks of 4.5 s take 15.4 s.

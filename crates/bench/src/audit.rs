@@ -434,7 +434,7 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         Body::RevokeLease(_)
         | Body::CloseSlots { .. }
         | Body::ResetSlot { .. }
-        | Body::Expire(Expiry::Revoked { .. } | Expiry::AutomaticRevokes { .. }) => (0, 1),
+        | Body::Expire(Expiry::Revoked { .. } | Expiry::TimedRevokes { .. }) => (0, 1),
         _ => (0, 0),
     }
 }

@@ -163,7 +163,7 @@ impl Batches {
             self.purposes.insert(id, purpose);
         };
         for (height, leases) in executors.take_requested_leases() {
-            start_query(Query::Leases(Some(leases.clone())), Some(height), Purpose::Leases(leases));
+            start_query(Query::Leases(Some(leases.clone())), height, Purpose::Leases(leases));
         }
         for (height, members) in std::mem::take(&mut self.polls) {
             for chunk in members.chunks(POLL_BATCH_LENGTH) {

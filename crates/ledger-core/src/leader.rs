@@ -79,7 +79,7 @@ pub(crate) struct Leader {
     announcement: Announcement,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
-    /// Players' reports, which wait for the lease's next demand to name the executor's connection.
+    /// The reports outside blocks that wait for the lease's next demand to name the executor's connection.
     unreachable_reports: BTreeMap<LeaseId, BTreeSet<DelegationNumber>>,
 }
 
@@ -166,6 +166,13 @@ impl Leader {
                     let response = LedgerResponse::ReportedUnreachable(Vec::from_iter(numbers));
                     outputs.push_back(Output::Respond { connection, response });
                 }
+            }
+            // The next demand follows the next block, which may take seconds.
+            Command::ReportUnreachable { lease, number }
+                if let Some(connection) = self.builder.find_connection(lease) =>
+            {
+                let response = LedgerResponse::ReportedUnreachable(vec![number]);
+                outputs.push_back(Output::Respond { connection, response });
             }
             Command::ReportUnreachable { lease, number } => {
                 self.unreachable_reports.retain(|&lease, _| !state.has_lease_ended(lease));

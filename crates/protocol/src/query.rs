@@ -70,8 +70,8 @@ pub enum Query {
     Addition { delegation: DelegationNumber, addition: u32 },
     /// `Echo` with the same bytes, at most `ECHO_BYTES`. It tests a path with full-size packets.
     Echo(bytes::Bytes),
-    /// `Delegations` with one element, without its keys. With a valid token of one of its writers,
-    /// this also reports the delegation's executor as unreachable.
+    /// `Delegations` with one element, without its keys. With a valid token of its owner or of
+    /// one of its writers, this also reports the delegation's executor as unreachable.
     UnreachableDelegation(DelegationNumber),
     /// `Delegations` with one element, without its keys: the one that locks this key, or that a
     /// write of it would abandon. The latter is withheld with a private record.

@@ -3,6 +3,7 @@
 //! 1. An owner that the executor does not serve submits an [`UnreachableReport`]. It changes no
 //!    state, and only reaches the lease's feed. A player has no key, and sends
 //!    [`crate::Query::UnreachableDelegation`] with its token, which the leader passes on outside any block.
+//!    So does an owner while blocks are slow.
 //! 2. The executor alone knows whether other writers still reach it. Once none has for
 //!    [`WRITER_SILENCE_TIMEOUT`], it submits an [`UnreachableRevoke`] or a [`crate::Body::RevokeRange`].
 //! 3. As after any revoke, it sends the final checkpoints, and the ledger reverts what is not back
@@ -16,7 +17,7 @@ use crate::{DelegationNumber, Height, LeaseId, PrincipalId};
 
 /// A client repeats its report at this interval while the executor stays unreachable.
 pub const UNREACHABLE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
-/// A player's report costs no write, and a change of the leader loses it.
+/// A report with a token costs no write, and a change of the leader loses it.
 pub const PLAYER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// An executor acts on a report for this long after its feed delivered it.
 pub const UNREACHABLE_REPORT_LIFETIME: Duration = Duration::from_secs(12);

@@ -1,6 +1,6 @@
 //! Scripted runs in which executors fail while blocks take seconds.
 //!
-//! Random runs have no such blocks, because the deadlines that count blocks would then miss P4.
+//! Random runs have no such blocks, because some of their deadlines would then miss P4 (bug 61).
 
 use std::ops::Range;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub enum ExecutorFailure {
     CutFromLedger,
     /// It revokes its matches, and lacks the credit to return them.
     CutFromClients,
+    /// It has the credit to move or return its matches.
+    CutFromClientsWithCredit,
     /// It revokes its matches, and is cut from the ledger before its feed shows that.
     MissedRevoke,
 }
@@ -77,7 +79,7 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
         ExecutorFailure::Kill | ExecutorFailure::KillAmidOutages { .. } => {
             run.world.stop_process(executor)
         }
-        ExecutorFailure::CutFromLedger => {}
+        ExecutorFailure::CutFromLedger | ExecutorFailure::CutFromClientsWithCredit => {}
         ExecutorFailure::CutFromClients => {
             run.world.context.network.credit_fault_counts[executor] = 1
         }
@@ -89,7 +91,9 @@ pub fn run_expiry_scenario(seed: u64, scenario: ExpiryScenario) -> Counters {
             });
         }
     }
-    if let ExecutorFailure::CutFromClients = scenario.failure {
+    if let ExecutorFailure::CutFromClients | ExecutorFailure::CutFromClientsWithCredit =
+        scenario.failure
+    {
         // The last transactions before the cut must be uncommitted.
         run.run_for(Duration::from_secs(2));
         cut_executor(&mut run, CLIENTS);

@@ -39,6 +39,17 @@ fn ends_an_automatic_revoke_by_time_while_blocks_are_slow() {
     );
 }
 
+/// Bug 61. The checker allows 15 s from the cut.
+#[test]
+fn returns_the_matches_of_an_unreachable_executor_in_time_while_blocks_are_slow() {
+    for max_sync_ms in [1_000, 2_000, 3_000, 4_000] {
+        let failure = ExecutorFailure::CutFromClientsWithCredit;
+        assert!(count_runs(max_sync_ms, failure, "delegation.revoked_as_unreachable") > 0);
+    }
+    let counter = "delegation.revoke_expired_by_time";
+    assert!(count_runs(1_200, ExecutorFailure::CutFromClients, counter) > 0);
+}
+
 #[test]
 fn ends_no_revoke_before_the_self_fence_of_an_executor_that_missed_it() {
     for max_sync_ms in [10, 700] {

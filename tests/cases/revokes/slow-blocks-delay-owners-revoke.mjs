@@ -2,10 +2,11 @@
 // a minute for the final checkpoint. The records must be writable within 15 s. --control uses syncs of 100 ms.
 import { randomBytes } from "node:crypto";
 import fs from "node:fs";
-import { Transaction, getTime, isControl, runCase, sleep, waitUntil } from "../support/case.mjs";
+import { Transaction, getTime, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { enableDiskFaults } from "../support/disk-faults.mjs";
 import { addLedgerProxies } from "../support/proxies.mjs";
+import { measureRevoke } from "../support/slow-blocks.mjs";
 
 await runCase({ ignoresRejections: true }, async () => {
   const syncMs = isControl ? "100" : "1500";
@@ -23,10 +24,7 @@ await runCase({ ignoresRejections: true }, async () => {
   for (const key of keys) await game.apply(new Transaction().put(key, randomBytes(60_000)));
   const [startHeight, startTime] = [await client.getHeight(), getTime()];
   game.revoke().catch(() => {});
-  const getEnd = async () => (await client.getDelegation("match")).end;
-  const end = await waitUntil("the end", 90_000, getEnd, { retriesErrors: true });
-  const seconds = getTime() - startTime;
-  if (end.reason !== "revoked") throw new Error(`end.reason is ${end.reason}, not revoked`);
+  const seconds = await measureRevoke(client, startTime);
   return {
     hasPassed: seconds <= 15,
     message: `with syncs of ${syncMs} ms the records were locked for ${seconds.toFixed(1)} s and ${(await client.getHeight()) - startHeight} blocks after the revoke`,

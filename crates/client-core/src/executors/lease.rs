@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Height, LeaseInfo, Time};
 
 use super::health::STALL_DELAY;
@@ -16,6 +17,8 @@ const MIN_LEDGER_CONTACT: Duration = Duration::from_millis(1200);
 /// A longer interval between two answers may be an outage of the client's own link. The first one
 /// postpones the report by as much. Later ones do not, because a slow link delays every answer.
 const MAX_LEDGER_ANSWER_INTERVAL: Duration = Duration::from_secs(2);
+/// If blocks take longer, neither the executor's renewals nor a report in a block come in time.
+const SLOW_BLOCK_TIME: Duration = BLOCK_TIME.saturating_mul(2);
 /// How long placement avoids a lease that was unreachable.
 const AVOIDANCE_TIME: Duration = Duration::from_secs(60);
 
@@ -25,15 +28,26 @@ pub(crate) enum Reachability {
     Undetermined,
     /// The executor renews its lease, but serves none of this client's connections.
     Unreachable,
+    /// It serves none of them, and blocks are too slow to show whether it renews its lease.
+    Suspected,
     Ended,
 }
 
 /// The ledger's answers about a lease since its executor became silent.
 struct Silence {
     first_height: Height,
+    last_height: Height,
     first_answer_time: Time,
     last_answer_time: Time,
     postponed_until: Option<Time>,
+}
+
+impl Silence {
+    fn has_slow_blocks(&self) -> bool {
+        let block_count = self.last_height.count_since(self.first_height).max(2);
+        let duration = self.last_answer_time - self.first_answer_time;
+        duration.as_millis() as u64 / SLOW_BLOCK_TIME.as_millis() as u64 >= block_count
+    }
 }
 
 pub(crate) struct Lease {
@@ -44,6 +58,9 @@ pub(crate) struct Lease {
     /// The handles that wait for `endpoint`.
     waiting: SortedMap<HandleId, ()>,
     is_querying: bool,
+    query_time: Time,
+    /// A query has waited long for a block, so the others of this silence wait for none.
+    is_polling: bool,
     /// The least height of the next query.
     query_height: Height,
     service_time: Time,
@@ -60,6 +77,8 @@ impl Lease {
             reachability: Reachability::Undetermined,
             waiting: SortedMap::default(),
             is_querying: false,
+            query_time: now,
+            is_polling: false,
             query_height: Height::ZERO,
             service_time: now,
             use_time: now,
@@ -81,7 +100,7 @@ impl Lease {
     }
 
     pub(super) fn is_unreachable(&self) -> bool {
-        self.reachability == Reachability::Unreachable
+        matches!(self.reachability, Reachability::Unreachable | Reachability::Suspected)
     }
 
     pub(super) fn get_address(&self) -> Option<&str> {
@@ -90,8 +109,9 @@ impl Lease {
         Some(address)
     }
 
-    pub(super) fn get_query_height(&self) -> Height {
-        self.query_height
+    /// Returns `None` for a linearizable query. A node without a quorum would answer any other at once.
+    pub(super) fn get_query_height(&self) -> Option<Height> {
+        (!self.is_polling).then_some(self.query_height)
     }
 
     pub(super) fn is_avoided(&self, now: Time) -> bool {
@@ -109,8 +129,18 @@ impl Lease {
         if self.endpoint.is_none() {
             self.waiting.insert(handle, ());
         }
-        let needs_query = self.endpoint.is_none() || self.is_silent(now);
-        needs_query && !std::mem::replace(&mut self.is_querying, true)
+        let (is_silent, age) = (self.is_silent(now), now - self.query_time);
+        let is_due = match (self.is_querying, self.is_polling) {
+            (false, false) => is_silent || self.endpoint.is_none(),
+            (false, true) => age >= BLOCK_TIME,
+            (true, false) => is_silent && age >= SLOW_BLOCK_TIME,
+            (true, true) => false,
+        };
+        if is_due {
+            self.is_polling |= self.is_querying;
+            (self.is_querying, self.query_time) = (true, now);
+        }
+        is_due
     }
 
     /// Records one of the lease's connections, and when the executor last served it.
@@ -138,6 +168,7 @@ impl Lease {
         if self.is_silent(now) {
             let silence = self.silence.get_or_insert(Silence {
                 first_height: height,
+                last_height: height,
                 first_answer_time: now,
                 last_answer_time: now,
                 postponed_until: None,
@@ -145,7 +176,8 @@ impl Lease {
             if now - silence.last_answer_time > MAX_LEDGER_ANSWER_INTERVAL {
                 silence.postponed_until.get_or_insert(now + MAX_LEDGER_ANSWER_INTERVAL);
             }
-            silence.last_answer_time = now;
+            (silence.last_answer_time, silence.last_height) =
+                (now, height.max(silence.last_height));
         }
         std::mem::take(&mut self.waiting)
     }
@@ -159,17 +191,21 @@ impl Lease {
     pub(super) fn handle_tick(&mut self, now: Time) -> bool {
         let is_silent = self.is_silent(now);
         self.silence.take_if(|_| !is_silent);
-        let is_unreachable = now - self.service_time >= UNREACHABLE_DELAY
-            && self.silence.as_ref().is_some_and(|silence| {
-                self.renewal_height > silence.first_height
-                    && silence.postponed_until.is_none_or(|time| now >= time)
-                    && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
-            });
-        if self.reachability != Reachability::Ended {
-            self.reachability =
-                if is_unreachable { Reachability::Unreachable } else { Reachability::Undetermined };
-        }
-        if is_unreachable {
+        self.is_polling &= is_silent;
+        let silence = self.silence.as_ref().filter(|silence| {
+            now - self.service_time >= UNREACHABLE_DELAY
+                && silence.postponed_until.is_none_or(|time| now >= time)
+                && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
+        });
+        self.reachability = match silence {
+            _ if self.reachability == Reachability::Ended => Reachability::Ended,
+            Some(silence) if silence.has_slow_blocks() => Reachability::Suspected,
+            Some(silence) if self.renewal_height > silence.first_height => {
+                Reachability::Unreachable
+            }
+            _ => Reachability::Undetermined,
+        };
+        if self.is_unreachable() {
             self.avoided_until = now + AVOIDANCE_TIME;
         } else if !is_silent {
             self.avoided_until = Time::ZERO;

@@ -136,9 +136,10 @@ impl Executors {
             .for_each(|executor| executor.standbys.remove_promoted(group, term));
     }
 
-    /// Returns the leases to query, grouped by the least height of the answer.
-    pub fn take_requested_leases(&mut self) -> FxHashMap<Height, Vec<LeaseId>> {
-        let mut groups: FxHashMap<Height, Vec<LeaseId>> = FxHashMap::default();
+    /// Returns the leases to query, grouped by the least height of the answer, or by `None` for a
+    /// linearizable one.
+    pub fn take_requested_leases(&mut self) -> FxHashMap<Option<Height>, Vec<LeaseId>> {
+        let mut groups: FxHashMap<_, Vec<LeaseId>> = FxHashMap::default();
         for id in std::mem::take(&mut self.requested_leases) {
             groups.entry(self.executors[&id].lease.get_query_height()).or_default().push(id);
         }

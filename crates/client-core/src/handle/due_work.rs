@@ -16,7 +16,7 @@ use super::requests::{Confirmation, Request};
 use super::{Admission, Handle, Phase, Startup, create_release_error};
 use crate::core::Context;
 use crate::executors::{Condition, Reachability};
-use crate::{CallResult, Error};
+use crate::{CallResult, Credential, Error};
 
 impl Handle {
     /// Does whatever is due. Returns whether the handle needs this call again on the next tick.
@@ -118,17 +118,20 @@ impl Handle {
         if is_reopen_due && (!is_closing || self.outcomes.pipeline.get_in_flight_count() > 0) {
             self.open_channel(context, assignment);
         }
-        if reachability == Reachability::Unreachable
+        if matches!(reachability, Reachability::Unreachable | Reachability::Suspected)
             && self.options.revokes_automatically
             && !is_closing
             && now >= self.requests.report_at
         {
-            if let Some(key) = self.credential.get_owner_key() {
+            if let (Reachability::Unreachable, Some(key)) =
+                (reachability, self.credential.get_owner_key())
+            {
                 self.requests.report_at = now + UNREACHABLE_REPORT_INTERVAL;
                 context.batches.queue_report(member, key, lease_id);
             } else {
                 self.requests.report_at = now + PLAYER_REPORT_INTERVAL;
-                context.batches.queue_player_report(assignment.number, self.credential.clone());
+                let token = context.environment.get_token(&self.credential, Some(lease_id), height);
+                context.batches.queue_player_report(assignment.number, Credential::Token(token));
             }
         }
         let is_suspect = condition.is_some_and(|condition| condition != Condition::Healthy);

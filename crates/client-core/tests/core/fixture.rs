@@ -41,6 +41,10 @@ pub struct Fixture {
     pub silent_nodes: BTreeSet<NodeIndex>,
     /// The time for which the nodes hold each query.
     pub answer_delay: Duration,
+    /// The ledger answers, but publishes no later block.
+    pub max_height: Height,
+    /// The times of the reports that arrived as queries.
+    pub report_times: Vec<Time>,
     query_times: BTreeMap<RequestId, Time>,
     /// That of every transaction.
     pub receipt: Option<Receipt>,
@@ -106,6 +110,8 @@ impl Fixture {
             parameters: Parameters::default(),
             silent_nodes: BTreeSet::new(),
             answer_delay: Duration::ZERO,
+            max_height: Height::MAX,
+            report_times: Vec::new(),
             query_times: BTreeMap::new(),
             receipt: None,
             is_executor_silent: false,
@@ -138,7 +144,7 @@ impl Fixture {
     }
 
     pub fn get_height(&self) -> Height {
-        Height(self.now.as_nanos() / BLOCK_TIME.as_nanos() as u64)
+        Height(self.now.as_nanos() / BLOCK_TIME.as_nanos() as u64).min(self.max_height)
     }
 
     pub fn advance_time(&mut self, duration: Duration) {
@@ -383,6 +389,10 @@ impl Fixture {
             Query::Delegations { numbers, .. } => Answer::Delegations(
                 numbers.iter().map(|number| self.delegations.get(&number.0).cloned()).collect(),
             ),
+            Query::UnreachableDelegation(number) => {
+                self.report_times.push(self.now);
+                Answer::Delegations(vec![self.delegations.get(&number.0).cloned()])
+            }
             Query::Leases(Some(leases)) => {
                 Answer::Leases(leases.into_iter().map(create_lease).collect())
             }

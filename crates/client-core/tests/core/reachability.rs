@@ -166,6 +166,17 @@ fn reports_a_silent_executor_although_every_ledger_answer_is_late() {
     assert_eq!(take_bodies(&mut fixture).first(), Some(&create_report([1])));
 }
 
+/// Bug 61.
+#[test]
+fn reports_a_silent_executor_without_a_write_while_no_block_shows_a_renewal() {
+    let (mut fixture, _) = open_handles(1, 0, false);
+    (fixture.is_executor_silent, fixture.max_height) = (true, fixture.get_height());
+    fixture.advance_time(Duration::from_millis(2400));
+    assert_eq!(fixture.report_times, []);
+    fixture.advance_time(Duration::from_millis(1600));
+    assert_eq!((fixture.report_times.len(), take_bodies(&mut fixture)), (1, vec![]));
+}
+
 #[test]
 fn postpones_its_report_after_an_outage_of_its_own_link() {
     let (mut fixture, _) = open_handles(1, 0, false);

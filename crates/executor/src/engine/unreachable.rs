@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
     DelegationNumber, Height, PrincipalId, Time, UNREACHABLE_REPORT_LIFETIME,
     WRITER_SILENCE_TIMEOUT,
@@ -26,11 +27,23 @@ const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1700);
 /// The last pings before one outage are less than this far apart.
 const MAX_MASS_REVOKE_DELAY: Duration = Duration::from_secs(2);
 
+/// After a longer block, three more would not end within P4's 15 s of the silence's start.
+const MAX_REVOKE_BLOCK_TIME: Duration = Duration::from_secs(3);
+
 struct Report {
     expires_at: Time,
     /// The end of the wait for the delegation's move, or for its last revoke.
     retry_height: Height,
+    /// With slow blocks the wait ends at this time, if half of its blocks have passed.
+    retry_at: Time,
     is_move_requested: bool,
+}
+
+impl Report {
+    fn is_retry_due(&self, height: Height, now: Time) -> bool {
+        let skipped_blocks = if now >= self.retry_at { REVOKE_RETRY_BLOCKS / 2 } else { 0 };
+        height + skipped_blocks >= self.retry_height
+    }
 }
 
 #[derive(Default)]
@@ -40,13 +53,21 @@ pub(super) struct UnreachableReports {
     decide_at: Time,
     /// The connections whose last input precedes this time have been examined.
     scanned_until: Time,
+    /// The feed's height, and the first check at that height.
+    last_block: (Height, Time),
+    /// The last block took longer than `MAX_REVOKE_BLOCK_TIME`.
+    is_block_slow: bool,
 }
 
 impl UnreachableReports {
     pub fn add_report(&mut self, number: DelegationNumber) {
         // The next check sets the expiry, so that a paused process does not shorten it.
-        let report =
-            Report { expires_at: Time::MAX, retry_height: Height::ZERO, is_move_requested: false };
+        let report = Report {
+            expires_at: Time::MAX,
+            retry_height: Height::ZERO,
+            retry_at: Time::ZERO,
+            is_move_requested: false,
+        };
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
 
@@ -96,6 +117,10 @@ impl UnreachableReports {
         channels: &Channels,
         now: Time,
     ) -> Vec<DelegationIndex> {
+        if height > self.last_block.0 {
+            let (last_height, time) = std::mem::replace(&mut self.last_block, (height, now));
+            self.is_block_slow = height == last_height + 1 && now - time > MAX_REVOKE_BLOCK_TIME;
+        }
         if now - std::mem::replace(&mut self.check_time, now) > MAX_CHECK_INTERVAL {
             self.decide_at = now + MAX_CHECK_INTERVAL;
         }
@@ -116,7 +141,7 @@ impl UnreachableReports {
             if let Some(index) = delegations.find_index(number)
                 && let delegation = &delegations[index]
                 && let contact_time = channels.get_writer_contact_time(delegation)
-                && height >= report.retry_height
+                && report.is_retry_due(height, now)
                 && let silence = now - contact_time.max(delegation.start_time)
                 && silence >= WRITER_SILENCE_TIMEOUT
                 && (silence >= WRITER_SILENCE_TIMEOUT + MAX_MASS_REVOKE_DELAY
@@ -124,12 +149,18 @@ impl UnreachableReports {
                     || prefers_move(delegation, contact_time))
             {
                 report.retry_height = height + REVOKE_RETRY_BLOCKS;
+                report.retry_at = now + BLOCK_TIME * REVOKE_RETRY_BLOCKS as u32;
                 if prefers_move(delegation, contact_time)
                     && !std::mem::replace(&mut report.is_move_requested, true)
                 {
                     delegations.schedule.raise_urgency(index, Urgency::Moved);
                 } else {
                     revoked.push(index);
+                    // Its final checkpoint then follows the revoke within one block.
+                    if self.is_block_slow {
+                        report.is_move_requested = true;
+                        delegations.schedule.raise_urgency(index, Urgency::Moved);
+                    }
                 }
                 delegations.schedule.mark_silent(index);
             }

@@ -1,12 +1,20 @@
 //! Decides when the expiries that the state permits go into a block.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
-use leasehold_protocol::{Body, Expiry, Height, LeaseId, LeaseInfo, SignedTransaction, Time};
+use leasehold_protocol::{
+    Body, Expiry, Height, LeaseId, LeaseInfo, SignedTransaction, Time, TransactionKind,
+};
 
+use super::revoke_timer::RevokeTimer;
 use crate::{Command, Liveness};
+
+/// An election uses up a revoke's time, so a new leader gives executors this long for the final checkpoints.
+/// An automatic revoke has no such margin within P4's 15 s, and its revert is recoverable.
+const FINAL_REVOKE_GRACE_TIME: Duration = Duration::from_secs(3);
 
 /// Lives for one term of leadership.
 pub(super) struct ExpiryPolicy {
@@ -15,19 +23,30 @@ pub(super) struct ExpiryPolicy {
     /// The last `State::count_pending_reclaims`, and the height at which it changed.
     reclaim_progress: Option<(usize, Height)>,
     liveness: Liveness,
+    first_open_time: Option<Time>,
     open_time: Time,
     /// For each lease, a time after the arrival of its registration and of all its commits, also
     /// of those that earlier leaders received.
     arrival_times: BTreeMap<LeaseId, Time>,
+    revokes: RevokeTimer,
 }
 
 impl ExpiryPolicy {
     pub fn new(liveness: Liveness) -> Self {
         let (open_time, arrival_times) = (Time::ZERO, BTreeMap::new());
-        Self { block_count: 0, reclaim_progress: None, liveness, open_time, arrival_times }
+        let revokes = RevokeTimer::default();
+        Self {
+            block_count: 0,
+            reclaim_progress: None,
+            first_open_time: None,
+            liveness,
+            open_time,
+            arrival_times,
+            revokes,
+        }
     }
 
-    /// Notes a sign of life of the executor that sent `command`.
+    /// Notes the arrival of a revoke, or a sign of life of the executor that sent `command`.
     pub fn observe_command(&mut self, now: Time, command: &Command) {
         if let Command::Demand { lease, .. }
         | Command::Commit { lease, .. }
@@ -38,11 +57,28 @@ impl ExpiryPolicy {
         if let Command::Commit { lease, .. } = *command {
             self.arrival_times.insert(lease, now);
         }
+        match command {
+            Command::Demand { lease, demand, .. } => {
+                self.revokes.record_demand(*lease, demand.height)
+            }
+            Command::Submit { transaction, .. }
+                if transaction.transaction.body.get_kind() == TransactionKind::Revoke =>
+            {
+                self.revokes.record_revoke(self.liveness.lock_monitor().get_clock());
+            }
+            _ => {}
+        }
+    }
+
+    /// `state` is that of the block.
+    pub fn record_seal(&mut self, state: &State) {
+        self.revokes.record_seal(state, self.liveness.lock_monitor().get_clock());
     }
 
     /// `state` is the published one.
     pub fn begin_block(&mut self, now: Time, state: &State) {
         self.open_time = now;
+        self.first_open_time.get_or_insert(now);
         self.arrival_times.retain(|&lease, _| !state.has_lease_ended(lease));
         for lease in state.iterate_leases() {
             self.arrival_times.entry(lease.info.id).or_insert(now);
@@ -68,10 +104,17 @@ impl ExpiryPolicy {
             });
         }
         expiries.extend(self.list_timed_expiries(state, grace_blocks));
+        let monitor = self.liveness.lock_monitor();
+        let (elapsed_height, clock) = (monitor.get_elapsed_height(), monitor.get_clock());
+        drop(monitor);
+        let due_height = self.revokes.find_due_height(state, clock);
+        let spares_final =
+            self.first_open_time.is_none_or(|time| self.open_time - time < FINAL_REVOKE_GRACE_TIME);
         // The self-fence moves only in feed order, so an executor that has not seen a revoke at the
         // elapsed height has passed its fence.
-        let elapsed_height = self.liveness.lock_monitor().get_elapsed_height();
-        expiries.extend(state.list_automatic_expiries(elapsed_height));
+        expiries.extend(state.list_timed_revokes(spares_final, |lease| {
+            elapsed_height.max(due_height.min(self.revokes.get_processed_height(lease)))
+        }));
         expiries
     }
 

@@ -153,7 +153,7 @@ fn find_expiring_lease(body: &Body) -> Option<LeaseId> {
         Body::Expire(
             Expiry::Lease(lease)
             | Expiry::Revoked { lease, .. }
-            | Expiry::AutomaticRevokes { lease, .. },
+            | Expiry::TimedRevokes { lease, .. },
         ) => Some(*lease),
         _ => None,
     }

@@ -10,6 +10,7 @@ mod commit_queue;
 mod expiries;
 mod fair_queue;
 mod leases;
+mod revoke_timer;
 mod shares;
 mod work_meter;
 mod write_credits;
@@ -269,6 +270,11 @@ impl Builder {
         self.expiries.observe_command(now, command);
     }
 
+    /// Returns the connection of the lease's last demand, unless that is old.
+    pub fn find_connection(&self, lease: LeaseId) -> Option<ConnectionId> {
+        self.credits.find_connection(lease)
+    }
+
     pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {
         self.credits.remove_account(lease, connection);
     }
@@ -346,6 +352,7 @@ impl Builder {
                 self.deficits[*class] = 0;
             }
         }
+        self.expiries.record_seal(block.pending.get_state());
         self.credits.record_savings(block.saved_writes, block.commit_count);
         self.backlog_writes = self.commits.get_write_count();
         let (unused_writes, backlog_writes) = (block.get_free_writes(), self.backlog_writes);

@@ -181,6 +181,10 @@ impl WriteCredits {
         self.round_milliwrites = costs.fold(0, u64::saturating_add);
     }
 
+    pub fn find_connection(&self, lease: LeaseId) -> Option<ConnectionId> {
+        Some(self.accounts.get(&lease)?.connection)
+    }
+
     pub fn has_account(&self, lease: LeaseId) -> bool {
         self.accounts.contains_key(&lease)
     }

@@ -442,13 +442,69 @@ fn measure_revoke(revokers: &[usize], delay_commit: fn(&mut Node)) -> (usize, Du
 }
 
 #[test]
-fn ends_only_an_automatic_revoke_by_time_and_counts_no_outage() {
-    let (_, delay) = measure_revoke(&[EXECUTOR], |node| run_for(node, 2000));
-    assert!((TTL..TTL + Duration::from_millis(2300)).contains(&delay), "{delay:?}");
-    assert_eq!(measure_revoke(&[ALICE], |node| run_for(node, 2000)).0, 15);
-    assert_eq!(measure_revoke(&[EXECUTOR, ALICE], |node| run_for(node, 2000)).0, 14);
+fn new_leader_gives_an_owners_revoke_three_more_seconds() {
+    let run_election = |node: &mut Node| {
+        if node.get_view().state.find_revoke(DelegationNumber(1)).unwrap().height
+            == node.get_view().get_height()
+        {
+            node.commit_log();
+            node.deliver_event(Event::Following { leader: None });
+            run_for(node, 6000);
+            node.win_election();
+        }
+    };
+    assert_eq!(measure_revoke(&[EXECUTOR], run_election).0, 2);
+    let (block_count, delay) = measure_revoke(&[ALICE], run_election);
+    assert!(block_count >= 9 && delay < Duration::from_secs(11), "{block_count} blocks, {delay:?}");
+}
+
+#[test]
+fn ends_a_revoke_by_time_and_counts_no_outage() {
+    for revokers in [&[EXECUTOR], &[ALICE]] {
+        let (_, delay) = measure_revoke(revokers, |node| run_for(node, 2000));
+        assert!((TTL..TTL + Duration::from_millis(2300)).contains(&delay), "{delay:?}");
+    }
+    assert_eq!(measure_revoke(&[ALICE], |_| {}).0, 15);
+    assert_eq!(measure_revoke(&[ALICE], |node| node.now += Duration::from_secs(60)).0, 15);
     assert_eq!(measure_revoke(&[EXECUTOR], |_| {}).0, 15);
     assert_eq!(measure_revoke(&[EXECUTOR], |node| node.now += Duration::from_secs(60)).0, 15);
+}
+
+/// Returns the times from an owner's revoke, which just misses a block, and from its publication to
+/// the publication of its revert. The executor renews its lease, and sends no final checkpoint.
+fn measure_slow_revoke(commit_ms: u64, reports_height: bool) -> [Duration; 2] {
+    let (mut node, lease) = start_cluster();
+    let number = DelegationNumber(1);
+    node.submit_body(ALICE, create_delegate("match"));
+    node.seal_block();
+    node.submit_body(ALICE, Body::Revoke(vec![number]));
+    let request_time = node.now;
+    run_for(&mut node, commit_ms);
+    node.commit_log();
+    let mut publication_time = None;
+    while node.get_view().state.is_active(number) {
+        let height = if reports_height { node.get_view().get_height() } else { Height::ZERO };
+        node.send_request(EXECUTOR, LedgerRequest::Demand(Demand { height, ..Demand::default() }));
+        node.send_renewal(lease);
+        assert!(run_slow_block(&mut node, lease, commit_ms));
+        publication_time.get_or_insert(node.now);
+    }
+    [request_time, publication_time.unwrap()].map(|time| node.now - time)
+}
+
+/// Bug 61.
+#[test]
+fn ends_a_revoke_within_15_s_of_its_arrival_with_blocks_of_up_to_4500_ms() {
+    for block_ms in (500..=4500).step_by(250) {
+        let [delay, _] = measure_slow_revoke(block_ms - BUILD_MS, true);
+        assert!((TTL..=MAX_LOCKED_TIME).contains(&delay), "{delay:?} with blocks of {block_ms} ms");
+    }
+}
+
+#[test]
+fn ends_no_revoke_before_the_self_fence_of_an_executor_that_has_not_reported_its_block() {
+    let [_, delay] = measure_slow_revoke(4000, false);
+    assert!(delay >= TTL + Duration::from_millis(4000), "{delay:?}");
 }
 
 #[test]

@@ -377,7 +377,16 @@ fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
         (ALICE, Access::Writer { origin, slot: 1, scope }, Height::MAX, false),
         (ALICE, writer(DelegationNumber(2)), Height::MAX, false),
         (ALICE, Access::Observer { origin }, Height::MAX, false),
-        (ALICE, Access::Owner { lease }, Height::MAX, false),
+        (ALICE, Access::Reader, Height::MAX, false),
+        (ALICE, Access::Owner { lease }, Height::MAX, true),
+        (ALICE, Access::Owner { lease }, Height(1), false),
+        (
+            ALICE,
+            Access::Owner { lease: leasehold_protocol::LeaseId(lease.0 + 1) },
+            Height::MAX,
+            false,
+        ),
+        (BOB, Access::Owner { lease }, Height::MAX, false),
         (BOB, writer(origin), Height::MAX, false),
     ] {
         let key = get_key(signer);

@@ -35,30 +35,40 @@ impl State {
         due.into_iter().map(|(_, expiry)| self.create_expiry(height, expiry)).collect()
     }
 
-    /// Returns the expiries of the automatic revokes up to `height`, which the leader has timed. It
+    /// Returns the expiries of the revokes up to each lease's height, which the leader has timed. It
     /// returns none if blocks are fast enough for `list_expiries_at` to have all of them.
-    pub fn list_automatic_expiries(&self, height: Height) -> Vec<SignedTransaction> {
-        if height + self.get_parameters().lease_ttl_blocks <= self.get_height() {
-            return Vec::new();
-        }
-        let revocations = self.maps.indexes.iterate_first_revocations();
-        let due = revocations.filter(|&(lease, owner, _)| {
-            self.iterate_automatic_revokes(lease, owner, height).next().is_some()
-        });
+    pub fn list_timed_revokes(
+        &self,
+        spares_final: bool,
+        get_height: impl Fn(LeaseId) -> Height,
+    ) -> Vec<SignedTransaction> {
+        let ttl_blocks = self.get_parameters().lease_ttl_blocks;
         let expiries =
-            due.map(|(lease, owner, _)| Expiry::AutomaticRevokes { lease, owner, height });
+            self.maps.indexes.iterate_first_revocations().filter_map(|(lease, owner, _)| {
+                let height = get_height(lease);
+                let is_due = height + ttl_blocks > self.get_height()
+                    && self
+                        .iterate_timed_revokes(lease, owner, height, spares_final)
+                        .next()
+                        .is_some();
+                is_due.then_some(Expiry::TimedRevokes { lease, owner, height, spares_final })
+            });
         expiries.map(|expiry| self.create_expiry(self.get_height(), expiry)).collect()
     }
 
-    fn iterate_automatic_revokes(
+    fn iterate_timed_revokes(
         &self,
         lease: LeaseId,
         owner: PrincipalId,
         max_height: Height,
+        spares_final: bool,
     ) -> impl Iterator<Item = DelegationNumber> {
         (self.maps.indexes.iterate_revoked(lease, owner))
             .map_while(move |(height, number)| (height <= max_height).then_some(number))
-            .filter(|&number| self.maps.indexes.is_automatic(number))
+            .filter(move |&number| match spares_final {
+                true => self.maps.indexes.is_automatic(number),
+                false => !self.maps.indexes.is_withdrawn(number),
+            })
     }
 
     fn iterate_overdue_revokes(
@@ -196,8 +206,9 @@ impl PendingBlock {
                 self.end_lease(lease, false);
             }
             Expiry::Revoked { lease, owner } => self.revert_revoked(lease, owner)?,
-            Expiry::AutomaticRevokes { lease, owner, height } => {
-                let numbers = self.state.iterate_automatic_revokes(lease, owner, height).collect();
+            Expiry::TimedRevokes { lease, owner, height, spares_final } => {
+                let numbers =
+                    self.state.iterate_timed_revokes(lease, owner, height, spares_final).collect();
                 self.revert_overdue(lease, owner, numbers)?;
             }
             Expiry::Reassign(ref numbers) => return self.apply_reassignment(numbers),

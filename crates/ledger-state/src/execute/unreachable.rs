@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use leasehold_protocol::{
-    Assignment, DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId, PrincipalId, Token,
-    UnreachableReport, UnreachableRevoke,
+    Access, Assignment, DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId, PrincipalId,
+    Token, UnreachableReport, UnreachableRevoke,
 };
 
 use super::PendingBlock;
@@ -13,13 +13,16 @@ use crate::{State, Viewer};
 
 impl State {
     /// Returns the lease of the delegation, if that is active and unrevoked, and `token` is a valid
-    /// one of its writers that `may_report`. The caller has verified the signature.
+    /// one of its owner, or of one of its writers that `may_report`. The caller has verified the signature.
     pub fn find_reported_lease(&self, number: DelegationNumber, token: &Token) -> Option<LeaseId> {
         let row = self.find_delegation(number)?;
         let is_writer = token.access.get_scope().is_some_and(|scope| scope.may_report)
             && matches!(self.find_viewer(Some(token)),
                 Viewer::Holder { origin, .. } if origin == row.assignment.origin);
-        (is_writer && row.is_active() && row.revoke_height.is_none())
+        let is_owner = token.access == Access::Owner { lease: row.assignment.lease }
+            && self.get_height() <= token.valid_until_height
+            && self.find_principal(&token.signer) == Some(row.lineage.owner);
+        ((is_writer || is_owner) && row.is_active() && row.revoke_height.is_none())
             .then_some(row.assignment.lease)
     }
 }

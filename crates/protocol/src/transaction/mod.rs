@@ -271,9 +271,10 @@ pub enum Expiry {
     Revoked { lease: LeaseId, owner: PrincipalId },
     /// Starts the successors of these reserved delegations, as far as executors take them.
     Reassign(Vec<DelegationNumber>),
-    /// Reverts those of one owner's delegations on one lease that have an automatic revoke up to
-    /// `height`, which has been published for a TTL.
-    AutomaticRevokes { lease: LeaseId, owner: PrincipalId, height: Height },
+    /// Reverts those of one owner's delegations on one lease that were revoked up to `height`, and
+    /// whose deadline has passed on the leader's clock. It leaves out those that a withdrawal has revoked,
+    /// and with `spares_final` all but automatic revokes.
+    TimedRevokes { lease: LeaseId, owner: PrincipalId, height: Height, spares_final: bool },
 }
 
 impl Body {
@@ -366,7 +367,7 @@ impl Body {
             | Self::RevokeUnreachable(UnreachableRevoke { numbers: None, .. })
             | Self::CloseSlots { .. }
             | Self::ResetSlot { .. }
-            | Self::Expire(Expiry::Revoked { .. } | Expiry::AutomaticRevokes { .. }) => 1,
+            | Self::Expire(Expiry::Revoked { .. } | Expiry::TimedRevokes { .. }) => 1,
             Self::Register(_)
             | Self::Expire(Expiry::Lease(_))
             | Self::Administer { .. }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leasehold_executor::engine::EngineStatus;
-use leasehold_ledger_state::{RevokeAuthor, State};
+use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::{
     Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason, Expiry,
@@ -30,7 +30,7 @@ pub(super) fn count_timed_expiries(
     counters: &mut Counters,
 ) {
     for (body, _) in transactions {
-        if let Body::Expire(Expiry::AutomaticRevokes { .. }) = body {
+        if let Body::Expire(Expiry::TimedRevokes { .. }) = body {
             *counters.entry("delegation.revoke_expired_by_time").or_default() += 1;
         }
         if let Body::Expire(Expiry::Lease(lease)) = body
@@ -57,6 +57,7 @@ pub struct LeaseHistory {
     active_delegations: BTreeSet<DelegationNumber>,
     reserved_delegations: BTreeSet<DelegationNumber>,
     end_times: BTreeMap<DelegationNumber, Time>,
+    publication_times: BTreeMap<Height, Time>,
     /// The leases that an executor learned of.
     held_leases: BTreeSet<LeaseId>,
     /// The last height at which each executor had a fault, by name.
@@ -72,6 +73,7 @@ impl Checker {
     }
 
     pub(super) fn check_delegations(&mut self, now: Time, counters: &mut Counters) {
+        self.leases.publication_times.insert(self.get_height(), now);
         loop {
             let number = DelegationNumber(self.leases.delegation_count + 1);
             if self.recoveries.find_reverted(number).is_some() {
@@ -113,10 +115,14 @@ impl Checker {
                 let revoke = self.get_state_at(end.height - 1).find_revoke(number);
                 // A revoke that closes the recovery in the same block replaces the row's height.
                 let revoke_height = revoke.map_or(revoke_height, |revoke| revoke.height);
+                // The leader counts from the revoke's arrival, which followed the previous seal.
+                let times = &self.leases.publication_times;
+                let start_time = times.get(&revoke_height.saturating_sub(2)).unwrap_or(&Time::ZERO);
+                let ttl = self.get_state().get_parameters().get_lease_ttl();
                 assert!(
-                    revoke.is_some_and(|revoke| revoke.author == RevokeAuthor::Executor)
-                        || end.height >= revoke_height + ttl_blocks,
-                    "P5: delegation {number} reverts before the deadline of its owner's revoke"
+                    end.height >= revoke_height + ttl_blocks
+                        || times[&end.height] - *start_time >= ttl,
+                    "P5: delegation {number} reverts before the deadline of its revoke"
                 );
                 let height = self.leases.enforced_revoke_heights.entry(lease).or_default();
                 *height = revoke_height.max(*height);

@@ -160,7 +160,7 @@ impl Checker {
         let revoke_height = revoke.expect("a revoke has reverted the delegation").height;
         let revoked = super::find_delegation(self.get_state_at(revoke_height), number)
             .expect("the delegation existed at its revoke");
-        // An automatic revoke's deadline has fewer blocks if they are slow.
+        // A revoke's deadline has fewer blocks if they are slow.
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
         let block_count = self.get_height().count_since(revoke_height).min(ttl_blocks);
         let min_blocked_count = (HAND_BACK_BLOCKS * block_count).div_ceil(ttl_blocks);
