@@ -11,7 +11,6 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - On a strict budget, a mass revoke among many served matches with alternating numbers, or its withdrawal, costs a write per match of the smaller set (bug 172).
-- A match that moves without a standby during a replacement pauses until the new program's compilation has ended, because a grant does not distinguish a move from `resume --program` (bug 318).
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
 - The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
@@ -43,8 +42,7 @@ Read or seen once, without a case.
 - A standby attaches after 20 s without its programs, and anonymous partial frames delay large requests. Both are documented limits. A client with a new address per connection can fill its IPv6 /64's share.
 - Two hanging lookups in Node can delay a third. After an outage, Node can keep a silent address first, which costs each connection up to 2.5 s.
 - The pause after a long call is a quarter of its processor time, not of its wall time (`charge_call`). On a starved core the executor fenced itself for an instant in 6 of 9 runs.
-- Bytes that a cut held back count as a writer's contact before the first revoke. If a cut opens briefly in one direction and the executor has no credit, the records return after 15.1 s (P4): 1 of 400 seeds of `--faults congested --faults client_outage --faults cut_from_clients`. A withdrawal requires an echo, and this could too.
-- A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`), and a successor that was promoted under 4 s before a cut is revoked instead of moved (`prefers_move`).
+- A second cut of the clients within about 6 s of a handover takes 4.2 s (`handover_times`).
 - Under repeated cuts of up to 7.3 s on both executors, `bench` paused a match for 18.6 s, without a revert.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.

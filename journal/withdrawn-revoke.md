@@ -23,6 +23,12 @@ carries only 6 s of a round that may take 16 s. The rest reverted although their
 | Cost on a strict budget | A list costs a write per match: 20 s for 40,000. A bitmap would name delegations without paying for them. Withdrawing all and revoking the silent ones again restarts their deadline. | Ranges with exceptions. One that costs over 4 writes waits for more writers, until 9 blocks or 3.6 s after the revoke. |
 | Evidence of a writer | Any input. Seed 111 of the simulator broke P4 with it: a cut ended in one direction, and released bytes from its start. Input that continues for 100 ms. Seed 6076 broke P4 with that too, because congestion spread those bytes. | An echo of a number, or a new connection. The request can wait behind a slow download. |
 
+## Held-back input before the revoke
+
+A cut that opened briefly toward the executor released old bytes, which restarted the 4 s of silence. Without credit, the records then returned after 15.1 s, or later with a standby.
+Input after a gap above 2 s now counts as up to 2.3 s older, for 1.25 s or until an echo. A writer that has returned pings again within the remaining 1.7 s.
+Requiring the echo was rejected: it can wait behind a slow download, and the writer would lose a match that it reaches. The cost is that two consecutive gaps of 6 s in total now count as silence.
+
 ## Results
 
 `client-outage.toml` at a tenth of its matches and budget, with 4 executors and 50 s measured. One run each, on a host with a load of 110 to 180 on 32 cores.

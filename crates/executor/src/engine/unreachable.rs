@@ -114,7 +114,7 @@ impl UnreachableReports {
         height: Height,
         delayed_owners: &[PrincipalId],
         delegations: &mut Delegations,
-        channels: &Channels,
+        channels: &mut Channels,
         now: Time,
     ) -> Vec<DelegationIndex> {
         if height > self.last_block.0 {
@@ -133,10 +133,13 @@ impl UnreachableReports {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
             if report.is_move_requested
                 && let Some(index) = delegations.find_index(number)
-                && now - channels.get_writer_contact_time(&delegations[index]) < SUSPICION_TIMEOUT
             {
-                report.is_move_requested = false;
-                delegations.cancel_move(index);
+                // An echo ends the discount of the input that follows a gap.
+                channels.poll_confirmed_contact(&delegations[index]);
+                if now - channels.get_writer_contact_time(&delegations[index]) < SUSPICION_TIMEOUT {
+                    report.is_move_requested = false;
+                    delegations.cancel_move(index);
+                }
             }
             if let Some(index) = delegations.find_index(number)
                 && let delegation = &delegations[index]
@@ -192,10 +195,11 @@ impl UnreachableReports {
 
 /// An owner that asked for a standby or `reassign` wants another executor, not the records. But a
 /// successor that lost its writers from the start may have come from another unreachable executor,
-/// and a further move could return it there.
+/// and a further move could return it there. A promotion that has served a writer was no such move.
 fn prefers_move(delegation: &Delegation, contact_time: Time) -> bool {
     let Delegation { terms, assignment, start_time, .. } = delegation;
     (terms.has_standby || terms.reassigns)
         && (assignment.number == assignment.origin
+            || (delegation.is_promoted && delegation.has_served_writer())
             || contact_time - *start_time >= WRITER_SILENCE_TIMEOUT)
 }

@@ -6,10 +6,10 @@ use leasehold_protocol::wire::Open;
 use leasehold_protocol::*;
 
 use crate::checkpoints::{create_value, get_end_reason};
-use crate::client::{Response, create_open, encode_put};
+use crate::client::{Response, create_claim, create_open, encode_put};
 use crate::cluster::Cluster;
 use crate::fixture::*;
-use crate::standby::PRIMARY;
+use crate::standby::{PRIMARY, start_match};
 use crate::uploads::{Match, start_matches};
 
 fn create_report(assignment: Assignment) -> Body {
@@ -70,6 +70,36 @@ fn revokes_the_successor_of_a_move_if_no_writer_reaches_that_either() {
         if let Continuation::Successor(successor) = end.continuation {
             assignment = successor;
         }
+    }
+}
+
+#[test]
+fn moves_a_promoted_successor_only_if_it_has_served_a_writer() {
+    for (is_served, expected_reason) in [(true, EndReason::Moved), (false, EndReason::Revoked)] {
+        let (mut cluster, origin, _) = start_match(3);
+        cluster.submit(create_report(origin));
+        cluster.run_blocks(16);
+        let end = cluster.executors[0].get_info(origin).end.unwrap();
+        let Continuation::Successor(successor) = end.continuation else { panic!("{end:?}") };
+        cluster.change_group(
+            cluster.find_executor(cluster.get_group(successor).standby.unwrap()),
+            successor,
+            GroupAction::Promote,
+        );
+        cluster.run_blocks(1);
+        if is_served {
+            let promoted = cluster.executors[0].get_info(successor).assignment;
+            let executor = cluster.find_executor(promoted.lease);
+            let open = Open { writer: Some(create_claim(2, 1)), ..create_open(promoted) };
+            let connection = cluster.executors[executor].start_fencing_open(open);
+            cluster.run_blocks(3);
+            let (mut writer, _) = cluster.executors[executor].await_opened(connection).unwrap();
+            cluster.apply_put(executor, &mut writer, b"applied");
+        }
+        cluster.submit(create_report(successor));
+        cluster.run_blocks(14);
+        let end = get_end_reason(&cluster.executors[0], successor);
+        assert_eq!(end, Some((expected_reason, false)));
     }
 }
 

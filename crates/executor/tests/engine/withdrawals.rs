@@ -10,7 +10,7 @@ use crate::client::{Response, encode_put};
 use crate::cluster::Cluster;
 use crate::fixture::*;
 use crate::standby::{PRIMARY, STANDBY, start_match};
-use crate::uploads::{Match, start_matches};
+use crate::uploads::{MAX_LOCKED_BLOCKS, Match, start_matches};
 
 /// Has the executor revoke `games`, and gives it no credit for their final checkpoints.
 fn revoke_matches(fixture: &mut Fixture, games: &mut [Match]) {
@@ -219,6 +219,37 @@ fn cancels_a_move_whose_writers_return_before_it_has_credit() {
     }
     assert_eq!(get_end_reason(&cluster.executors[PRIMARY], assignment), None);
     assert_eq!(cluster.read_value().unwrap(), b"applied");
+}
+
+/// The cut opens briefly toward the executor, before or during the wait for the move.
+#[test]
+fn returns_the_records_within_15_s_although_held_back_input_arrives() {
+    for block_count in 5..=12 {
+        let (mut cluster, assignment, writer) = report_protected_match(block_count);
+        let primary = &mut cluster.executors[PRIMARY];
+        primary.receive_messages(writer.connection);
+        primary.send_requests(writer.connection, &[ExecutorRequest::Ping]);
+        cluster.run_blocks(MAX_LOCKED_BLOCKS - 1 - block_count);
+        let end = get_end_reason(&cluster.executors[PRIMARY], assignment);
+        assert_eq!(end, Some((EndReason::Revoked, true)), "input after {block_count} blocks");
+    }
+}
+
+#[test]
+fn cancels_a_move_once_a_returning_writer_has_answered_an_echo() {
+    let (mut cluster, assignment, writer) = report_protected_match(10);
+    let primary = &mut cluster.executors[PRIMARY];
+    primary.receive_messages(writer.connection);
+    primary.send_requests(writer.connection, &[ExecutorRequest::Ping]);
+    cluster.run_blocks(1);
+    let primary = &mut cluster.executors[PRIMARY];
+    let [Response::EchoRequest(number)] = primary.receive_responses(writer.connection)[..] else {
+        panic!("expected one EchoRequest")
+    };
+    primary.send_requests(writer.connection, &[ExecutorRequest::Echo(number)]);
+    primary.credit = 400;
+    cluster.run_blocks(3);
+    assert_eq!(get_end_reason(&cluster.executors[PRIMARY], assignment), None);
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl Channels {
         let writers = (delegation.channels.iter())
             .filter(|&&address| self.connections.get_channel(address).slot.is_some());
         writers
-            .filter_map(|address| self.connections[address.connection].contact_time)
+            .filter_map(|address| self.connections[address.connection].estimate_contact_time())
             .fold(delegation.former_writer_contact, Time::max)
     }
 
@@ -342,7 +342,8 @@ impl Channels {
     ) {
         let connection = &mut self.connections[address.connection];
         if let Some(channel) = connection.remove_channel(address.channel, &reason) {
-            let times = (connection.contact_time, self.presence.get_loss_time(connection));
+            let times =
+                (connection.estimate_contact_time(), self.presence.get_loss_time(connection));
             self.unlist_channel(delegations, &channel, address, times);
             // Its token has ended, so the holder cannot return.
             if let (Some(position), CloseReason::Error(Error::Unauthorized(_))) =
@@ -391,7 +392,7 @@ impl Channels {
 
     fn unbind_connection(&mut self, delegations: &mut Delegations, connection: ConnectionId) {
         let closing = &self.connections[connection];
-        let times = (closing.contact_time, self.presence.get_loss_time(closing));
+        let times = (closing.estimate_contact_time(), self.presence.get_loss_time(closing));
         self.presence.record_connection_loss(closing);
         for (id, channel) in self.connections[connection].take_channels() {
             let address = ChannelAddress { connection, channel: id };

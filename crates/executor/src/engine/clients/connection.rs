@@ -31,6 +31,13 @@ const MAX_OUTPUT_BYTES: usize = 2 * MAX_BLOCKED_BYTES;
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 32 * 1024;
 const MAX_PREFETCH_BYTES: usize = 1024;
+/// Input that follows a longer gap may have been sent at its start, and held back by a cut. So it
+/// counts as contact at this time after that start.
+const MAX_INPUT_GAP: Duration = Duration::from_secs(2);
+/// Leaves a writer that has returned the time for its next ping.
+const MAX_CONTACT_DISCOUNT: Duration = Duration::from_millis(2300);
+/// A client that hears nothing holds its output after this long, so later input was not held back.
+const HELD_INPUT_DURATION: Duration = Duration::from_millis(1250);
 
 pub(in crate::engine) struct Channel {
     pub delegation: DelegationIndex,
@@ -142,6 +149,8 @@ pub(in crate::engine) struct Connection {
     pub received_bytes: u64,
     /// The last input. `None` before the first `Ping`, which shows that the client hears us.
     pub contact_time: Option<Time>,
+    /// The start and the end of the last long gap in the input, unless an echo has followed it.
+    input_gap: (Time, Time),
     pub ping_time: Time,
     pub input_time: Time,
     pub echo: EchoState,
@@ -185,14 +194,29 @@ impl Connection {
 
     #[inline]
     pub fn record_input_time(&mut self, now: Time) {
-        if now - std::mem::replace(&mut self.input_time, now) >= WRITER_SILENCE_TIMEOUT {
-            self.echo = EchoState::Needed;
+        let last_time = std::mem::replace(&mut self.input_time, now);
+        if now - last_time > MAX_INPUT_GAP {
+            // An idle client pings only in response to output.
+            if self.timing.output_time > last_time + HELD_INPUT_DURATION {
+                self.input_gap = (last_time, now);
+            }
+            if now - last_time >= WRITER_SILENCE_TIMEOUT {
+                self.echo = EchoState::Needed;
+            }
         }
+    }
+
+    /// Returns `contact_time`, less the time for which the network may have held that input back.
+    pub fn estimate_contact_time(&self) -> Option<Time> {
+        let ((start, end), time) = (self.input_gap, self.contact_time?);
+        let is_held_back = time < end + HELD_INPUT_DURATION;
+        let discount = (end - (start + MAX_INPUT_GAP)).min(MAX_CONTACT_DISCOUNT);
+        Some(if is_held_back { time - discount } else { time })
     }
 
     pub fn handle_echo(&mut self, number: u64) {
         if self.echo == EchoState::Requested(number) {
-            self.echo = EchoState::Unneeded;
+            (self.echo, self.input_gap) = (EchoState::Unneeded, Default::default());
         }
     }
 

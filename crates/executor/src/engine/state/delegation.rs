@@ -81,6 +81,8 @@ pub(in crate::engine) struct Delegation {
     pub move_ending: Ending,
     /// When it started here.
     pub start_time: Time,
+    /// The result of `count_slot_transactions` then.
+    pub(super) initial_transaction_count: u64,
     pub(super) serial: u64,
     /// The last contact on a writer's channel that has since closed.
     pub former_writer_contact: Time,
@@ -89,6 +91,10 @@ pub(in crate::engine) struct Delegation {
     /// The epochs that each slot had at its last reset on this executor.
     pub reset_epoch_counts: BTreeMap<SlotIndex, usize>,
     pub presence: SlotPresence,
+}
+
+fn count_slot_transactions(machine: &DelegationMachine) -> u64 {
+    machine.get_slots().iter().map(|slot| slot.get_count()).sum()
 }
 
 impl Delegation {
@@ -101,6 +107,7 @@ impl Delegation {
     ) -> Self {
         let value_bytes = machine.get_byte_count() as u32;
         Self {
+            initial_transaction_count: count_slot_transactions(&machine),
             machine,
             committed,
             changes: ChangeMeter { snapshot_bytes: value_bytes, ..ChangeMeter::default() },
@@ -128,6 +135,11 @@ impl Delegation {
             reset_epoch_counts: BTreeMap::new(),
             presence: SlotPresence::default(),
         }
+    }
+
+    /// Whether this executor has applied a client's transaction to it.
+    pub fn has_served_writer(&self) -> bool {
+        count_slot_transactions(&self.machine) > self.initial_transaction_count
     }
 
     pub fn to_member_state(&self, now: Time) -> MemberState<&DelegationMachine> {
