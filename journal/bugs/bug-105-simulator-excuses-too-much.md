@@ -80,3 +80,5 @@ A sweep of `--faults congested --faults client_outage --faults cut_from_clients`
 and the executor rightly withdrew its revoke. A cut now records that its link had worked. In the fifth, the only writer was a player whose reports had no effect, probably because its token had expired.
 Only a valid token now counts as able to report.
 The same sweep then gave four false alarms of P2: an owner's revoke in the block of a revert replaces the row's `revoke_height`, so the checks now take that of the previous block.
+
+A recovery of a revoked delegation that its owner resumed in the same block counted as locking its records again, in 1 of 400 runs with cut-off clients. The check now accepts the successor of that resume.

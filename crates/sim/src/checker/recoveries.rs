@@ -152,7 +152,7 @@ impl Checker {
                         !is_final && self.recoveries.get_holder(successor.lease) == recovery.holder,
                         "recovery: delegation {number} is recovered after a final end, or by another process"
                     );
-                    self.check_recovered(&info, successor)
+                    self.check_recovered(&info, successor, transactions)
                 }
                 Continuation::Resumable if is_final => "recovery.closed_as_final",
                 Continuation::Resumable if declined.contains(&number) => self.check_decline(&info),
@@ -176,6 +176,7 @@ impl Checker {
         &mut self,
         reverted: &DelegationInfo,
         successor: Assignment,
+        transactions: &[(Body, Effect)],
     ) -> &'static str {
         let (number, height) = (reverted.assignment.number, self.get_height());
         let revert = reverted.end.as_ref().expect("it has reverted");
@@ -192,8 +193,13 @@ impl Checker {
         let info = self.find_delegation(successor.number).expect("a successor is retained");
         let end = info.end.as_ref().filter(|end| !end.is_reverted && end.height == height);
         let end = end.expect("recovery: a successor outlasts the block that starts it");
+        // Its owner may resume it later in the same block.
+        let is_resumed = |next: Assignment| {
+            transactions.iter().any(|(_, effect)| matches!(effect, Effect::Resumed(results) if results.contains(&Ok(next))))
+        };
         assert!(
-            reverted.revoke_height.is_none() || end.continuation.get_successor().is_none(),
+            reverted.revoke_height.is_none()
+                || end.continuation.get_successor().is_none_or(is_resumed),
             "recovery: revoked delegation {number} locks its records again"
         );
         for slot in &reverted.slots {
