@@ -32,6 +32,9 @@ Its page may read only its own node, and no node knows an archive's HTTP address
 A full listing of 3 million records in each block would be most of the ledger's load, and a listing's first page pins a state for 10 minutes. The checker reads 1,024 random keys per block instead.
 A mirror keeps each key's last height, so a sample needs no synchronization with it: one that arrives early waits, and one that arrives late skips the keys that have changed since.
 
+Samples alone were not enough. An SDK that dropped one change of one block passed a whole run, because the record changed again before a sample or the final listing read it, and all consumers had the same bug.
+So the checker also watches the ledger: all records in a small run, and the direct writers' records in a large one, where a watch of every checkpoint cannot keep up.
+
 ## Measurements
 
 `scripts/compare-feed --records 1000000 --transactions 500`, a release build, on 32 cores at a load average near 70. The server and its consumer shared two cores.

@@ -160,6 +160,11 @@ impl Plan {
         key
     }
 
+    /// Returns what the keys of `pool` begin with.
+    pub fn format_pool_prefix(&self, pool: u32) -> String {
+        format!("{}{pool:02}/", self.key_prefix)
+    }
+
     pub fn create_key_list(&self, records: &[RecordId]) -> Result<KeyList> {
         Ok(KeyList::new(records.iter().map(|&record| self.format_key(record)))?)
     }

@@ -34,6 +34,11 @@ impl<K> RecordDigest<K> {
         Self { key, contents, is_locked: lock.is_some() }
     }
 
+    /// For a source that may omit the lock of an absent record.
+    pub fn lock_if_absent(self) -> Self {
+        Self { is_locked: self.is_locked || self.contents.is_none(), ..self }
+    }
+
     pub fn is_locked(&self) -> bool {
         self.is_locked
     }

@@ -40,8 +40,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Returns once every ledger node answers reads, every executor holds a new lease, and
-    /// `nodes.json` and the profiles are written.
+    /// Returns once every ledger node answers reads, every archive serves its history, every executor
+    /// holds a new lease, and `nodes.json` and the profiles are written.
     pub fn start(options: ClusterOptions) -> Result<Self> {
         let cluster = Self::prepare(options)?;
         cluster.check_data_directories()?;
@@ -50,6 +50,7 @@ impl Cluster {
         let earlier_leases = cluster.wait_for_ledger(deadline)?;
         cluster.list_executors().try_for_each(|node| cluster.restart_node(node))?;
         cluster.wait_for_executors(&earlier_leases, deadline)?;
+        cluster.wait_for_archives(deadline)?;
         cluster.write_nodes_file()?;
         Ok(cluster)
     }

@@ -50,6 +50,13 @@ impl Cluster {
         poll_until(Instant::now() + timeout, || self.list_leases(node).map(drop))
     }
 
+    /// Fails if the ledger node `node` does not answer, or is an archive that serves no history yet.
+    pub fn check_history(&self, node: NodeId) -> Result<()> {
+        let archive = self.get_status(node)?.archive;
+        ensure!(archive.is_none_or(|archive| archive.is_serving), "{node} is loading its history");
+        Ok(())
+    }
+
     /// Returns the live leases as the ledger node `node` reports them.
     pub fn list_leases(&self, node: NodeId) -> Result<Vec<LeaseInfo>> {
         match self.run_query(node, Query::Leases(None))? {
@@ -62,6 +69,12 @@ impl Cluster {
     pub(crate) fn wait_for_ledger(&self, deadline: Instant) -> Result<Vec<LeaseInfo>> {
         self.wait_during_start(deadline, || {
             self.list_ledgers().try_fold(Vec::new(), |_, node| self.list_leases(node))
+        })
+    }
+
+    pub(crate) fn wait_for_archives(&self, deadline: Instant) -> Result<()> {
+        self.wait_during_start(deadline, || {
+            self.list_archives().try_for_each(|node| self.check_history(node))
         })
     }
 

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::SinkExt;
 use leasehold_protocol::{ChainId, Change, ChangeBlock, Height};
@@ -66,7 +66,7 @@ impl Table {
 
     /// Creates what is missing. Without the records, the position starts again.
     pub async fn create_tables(&self, client: &mut Client) -> Result<()> {
-        let Self { records, position, prefix } = self;
+        let Self { records, position, .. } = self;
         let transaction = client.transaction().await?;
         // `CREATE TABLE` fails beside a concurrent one.
         transaction.execute("SELECT pg_advisory_xact_lock(hashtext($1))", &[records]).await?;
@@ -87,12 +87,10 @@ impl Table {
                 key bytea PRIMARY KEY, value bytea, version text, delegation bigint,
                 held_credit numeric(20) NOT NULL, height bigint NOT NULL);
             CREATE TABLE IF NOT EXISTS {position} (
-                prefix bytea NOT NULL, chain_id text, height bigint, updated_at timestamptz);
-            DELETE FROM {position}"
+                prefix bytea, chain_id text, height bigint, updated_at timestamptz);
+            DELETE FROM {position}; INSERT INTO {position} DEFAULT VALUES"
         );
         transaction.batch_execute(&statements).await?;
-        let insert = format!("INSERT INTO {position} (prefix) VALUES ($1)");
-        transaction.execute(&insert, &[&prefix.as_bytes()]).await?;
         Ok(transaction.commit().await?)
     }
 
@@ -115,11 +113,10 @@ impl Table {
             let problem = format!("the position of {records} has {} rows instead of 1", rows.len());
             return Err(TableConflict(problem).into());
         };
-        let stored_prefix = String::from_utf8_lossy(row.try_get(0)?);
-        ensure!(
-            stored_prefix == *prefix,
-            TableConflict(format!("{records} mirrors the prefix {stored_prefix:?}"))
-        );
+        let stored_prefix = row.try_get::<_, Option<&[u8]>>(0)?.map(String::from_utf8_lossy);
+        if let Some(other) = stored_prefix.filter(|stored| stored != prefix) {
+            bail!(TableConflict(format!("{records} mirrors the prefix {other:?}")));
+        }
         let stored = row.try_get::<_, Option<&str>>(1)?.zip(row.try_get::<_, Option<i64>>(2)?);
         let parse_position = |(chain_id, height): (&str, i64)| {
             anyhow::Ok(Position { chain_id: chain_id.parse()?, height: Height(height.try_into()?) })
@@ -189,9 +186,10 @@ impl Update<'_> {
     }
 
     pub async fn commit_position(self, Position { chain_id, height }: Position) -> Result<()> {
+        let (position, prefix) = (&self.table.position, hex::encode(&self.table.prefix));
         let statement = format!(
-            "UPDATE {} SET chain_id = '{chain_id}', height = {height}, updated_at = now()",
-            self.table.position
+            "UPDATE {position} SET prefix = decode('{prefix}', 'hex'), chain_id = '{chain_id}',
+                height = {height}, updated_at = now()"
         );
         self.transaction.batch_execute(&statement).await?;
         Ok(self.transaction.commit().await?)

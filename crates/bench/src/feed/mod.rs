@@ -2,6 +2,7 @@
 
 mod consumer;
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use consumer::Consumer;
 use leasehold_checker::{LedgerSample, Mirror, RecordDigest, RecordId, ViewDigest, ViolationKind};
 use leasehold_client::{Client, Profile, ReadOptions, Records};
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_RECORDS};
-use leasehold_protocol::{Change, Height};
+use leasehold_protocol::{self as protocol, Change, Height, WatchBlock, WatchFilter};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
@@ -21,6 +22,8 @@ use crate::sampling::{Purpose, create_generator};
 
 /// Bounds the read of one sample.
 const MAX_SAMPLE_BYTES: u32 = 128 * 1024;
+/// The most records of live matches whose every checkpoint the checker watches.
+const MAX_WATCHED_RECORDS: f64 = 10_000.0;
 const FINAL_HEIGHT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The past heights at which an archive lists all records.
 const PAST_HEIGHT_COUNT: u64 = 2;
@@ -62,6 +65,17 @@ fn digest_change(change: &Change) -> RecordDigest<&str> {
     RecordDigest::new(key.as_str(), value.as_deref(), *version, lock, *held_credit)
 }
 
+fn digest_records<'a>(
+    keys: impl Iterator<Item = &'a str>,
+    records: &protocol::Records,
+) -> impl Iterator<Item = RecordDigest<String>> {
+    keys.zip(records.values.iter().zip(&records.metadata)).map(|(key, (value, metadata))| {
+        // A read names the lock of a private record, which the mirror must not have at all.
+        let lock = metadata.delegation.filter(|_| !metadata.is_private).map(|(number, _)| number.0);
+        RecordDigest::new(key.to_owned(), value, metadata.version, lock, metadata.held_credit)
+    })
+}
+
 impl Feed<'_> {
     /// Without a key, the ledger withholds the same records as the archives.
     fn create_reader(&self) -> Result<Client> {
@@ -70,7 +84,10 @@ impl Feed<'_> {
 
     async fn check_mirrors(&self) -> Result<()> {
         let reader = self.create_reader()?;
-        let first_height = self.sample_ledger(&reader).await?;
+        let first_height = tokio::select! {
+            result = self.sample_ledger(&reader) => result?,
+            never = self.watch_ledger(&reader) => match never {},
+        };
         if self.run.is_aborted.load(Ordering::SeqCst) {
             return Ok(());
         }
@@ -123,15 +140,39 @@ impl Feed<'_> {
         self.mirrors.iter().map(|mirror| lock(mirror).get_height())
     }
 
-    fn add_sample(&self, records: &Records) -> Arc<LedgerSample> {
-        let digests = records.iter().map(|record| {
-            // A read names the lock of a private record, which the mirror must not have at all.
-            let lock = record.delegation.filter(|_| !record.is_private).map(|(number, _)| number.0);
-            let key = record.key.to_owned();
-            RecordDigest::new(key, record.value, record.version, lock, record.held_credit)
+    /// Random samples miss most changes that a later one overwrites, and a watch misses none. It also
+    /// has every checkpoint, so in a large run it covers only the direct writers' records.
+    async fn watch_ledger(&self, reader: &Client) -> Infallible {
+        let plan = &self.run.plan;
+        let groups = plan.scenario.match_groups.iter();
+        let record_count: f64 =
+            groups.map(|group| f64::from(group.count) * group.get_mean_record_count()).sum();
+        let filter = WatchFilter::Prefix(match record_count <= MAX_WATCHED_RECORDS {
+            true => plan.key_prefix.clone(),
+            false => plan.format_pool_prefix(plan.get_writer_pool()),
         });
-        let sample =
-            Arc::new(LedgerSample { height: records.height.0, records: digests.collect() });
+        loop {
+            if let Ok(mut watch) = reader.watch(filter.clone(), None).await {
+                while let Ok(WatchBlock { height, keys, records, .. }) = watch.next_block().await {
+                    // A watch reports no lock for a record that a checkpoint deleted under a prefix.
+                    let digests = digest_records(keys.iter().map(String::as_str), &records);
+                    self.add_digests(height, digests.map(RecordDigest::lock_if_absent));
+                }
+            }
+            sleep(BLOCK_TIME).await;
+        }
+    }
+
+    fn add_sample(&self, Records { height, keys, records }: &Records) -> Arc<LedgerSample> {
+        self.add_digests(*height, digest_records(keys.iter(), records))
+    }
+
+    fn add_digests(
+        &self,
+        height: Height,
+        digests: impl Iterator<Item = RecordDigest<String>>,
+    ) -> Arc<LedgerSample> {
+        let sample = Arc::new(LedgerSample { height: height.0, records: digests.collect() });
         self.mirrors.iter().for_each(|mirror| lock(mirror).add_sample(sample.clone()));
         sample
     }

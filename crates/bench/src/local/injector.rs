@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use leasehold_checker::Nanos;
 use leasehold_cluster::{Cluster, Endpoint, NodeId, Partition};
 use leasehold_protocol::limits::VOTER_COUNT;
-use leasehold_protocol::{LeaseInfo, NodeStatus, parse_address_host};
+use leasehold_protocol::{LeaseInfo, parse_address_host};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -278,10 +278,8 @@ impl Injector<'_> {
     fn wait_for_recovery(&self, node: NodeId) {
         let deadline = self.run.clock.read() + RECOVERY_TIMEOUT;
         let has_recovered = || {
-            let serves_history =
-                |status: NodeStatus| status.archive.is_none_or(|archive| archive.is_serving);
             self.cluster.wait_until_serving(node, Duration::from_secs(1)).is_ok()
-                && self.cluster.get_status(node).is_ok_and(serves_history)
+                && self.cluster.check_history(node).is_ok()
         };
         while !has_recovered() && self.run.sleep_until(self.run.clock.read() + SECOND / 20) {
             if self.run.clock.read() > deadline {

@@ -96,11 +96,7 @@ async fn inject_faults(
             run.count_event("database kills");
         } else if round % 5 == 4 {
             let node = NodeId::Archive(random.random_range(0..2));
-            let is_serving = |node| {
-                cluster
-                    .get_status(node)
-                    .is_ok_and(|status| status.archive.is_some_and(|archive| archive.is_serving))
-            };
+            let is_serving = |node| cluster.check_history(node).is_ok();
             match random.random_bool(0.5) && cluster.list_archives().all(is_serving) {
                 true => cluster.wipe_node(node)?,
                 false => cluster.kill_node(node)?,

@@ -1,7 +1,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use leasehold_client::Transaction;
 use leasehold_cluster::NodeId;
 use leasehold_protocol::{Height, Version};
@@ -19,14 +19,8 @@ fn get_height(version: Version) -> Height {
 async fn continues_a_listing_and_large_blocks_on_the_other_archive() -> Result<()> {
     const RECORD_COUNT: usize = 100_000;
     let Fixture { cluster, client, .. } = &Fixture::start(RECORD_COUNT, |_| {})?;
-    let wait_until_serving = async |node| {
-        retry_until_ok(async || {
-            let status = cluster.get_status(node)?.archive;
-            ensure!(status.is_some_and(|archive| archive.is_serving), "{node} has {status:?}");
-            Ok(())
-        })
-        .await
-    };
+    let wait_until_serving =
+        async |node| retry_until_ok(async || cluster.check_history(node)).await;
     let (mut feed, mut keys, mut expected) = (client.follow_changes("item/", None), vec![], vec![]);
     for node in cluster.list_archives().chain(cluster.list_archives()) {
         // Three writes of a block exceed a page.

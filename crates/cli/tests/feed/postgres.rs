@@ -79,6 +79,9 @@ async fn refuses_wrong_settings_and_a_table_with_other_contents() -> Result<()> 
     save_toml(&without_archives, &Profile { archives: vec![], ..fixture.cluster.get_profile() })?;
     assert_refused(fixture, Sink::start(&without_archives, &url, &[]), "[[archive]]").await?;
 
+    let sink = start_sink(fixture, postgres, &["--prefix", &"p".repeat(257)]);
+    assert_refused(fixture, sink, "above the limit of 256").await?;
+
     let database = postgres.connect().await?;
     database.batch_execute("CREATE TABLE orders AS SELECT 1 AS id").await?;
     let sink = start_sink(fixture, postgres, &["--table", "orders"]);
