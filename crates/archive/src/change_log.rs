@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::decode_stored;
 use crate::height_log::{Entry, HeightLog};
-use crate::page::{PageBuilder, count_change_bytes};
+use crate::page::PageBuilder;
 
 const CHUNK_BYTES: usize = 16 * 1024;
 /// A page ends after reading this much, however little matches its prefix.
@@ -31,7 +31,7 @@ pub struct ChangeLog(pub HeightLog);
 pub fn encode_parts(block: &ChangeBlock) -> Vec<Vec<u8>> {
     let mut byte_count = 0;
     let chunks = block.changes.split_inclusive(|change| {
-        byte_count += count_change_bytes(change);
+        byte_count += change.count_bytes();
         let is_full = byte_count >= CHUNK_BYTES;
         byte_count = if is_full { 0 } else { byte_count };
         is_full

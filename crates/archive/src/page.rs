@@ -2,13 +2,6 @@
 
 use leasehold_protocol::{Change, ChangeBlock, ChangePage, Height, MAX_HISTORY_PAGE_BYTES};
 
-/// Exceeds the encoding of a change's other fields, and of its block's.
-const CHANGE_OVERHEAD_BYTES: usize = 32;
-
-pub fn count_change_bytes(change: &Change) -> usize {
-    change.key.len() + change.value.as_ref().map_or(0, |value| value.len()) + CHANGE_OVERHEAD_BYTES
-}
-
 pub struct PageBuilder {
     blocks: Vec<ChangeBlock>,
     remaining_count: u32,
@@ -26,7 +19,7 @@ impl PageBuilder {
 
     pub fn push_change(&mut self, height: Height, sealed_unix_ms: u64, change: Change) {
         self.remaining_count -= 1;
-        self.byte_count += count_change_bytes(&change);
+        self.byte_count += change.count_bytes();
         match self.blocks.last_mut().filter(|block| block.height == height) {
             Some(block) => block.changes.push(change),
             None => self.blocks.push(ChangeBlock { height, sealed_unix_ms, changes: vec![change] }),

@@ -35,6 +35,12 @@ impl Change {
     pub fn is_removal(&self) -> bool {
         self.value.is_none() && self.held_credit == 0
     }
+
+    /// Returns about the size of its encoding.
+    pub fn count_bytes(&self) -> usize {
+        const OTHER_FIELD_BYTES: usize = 32;
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len) + OTHER_FIELD_BYTES
+    }
 }
 
 /// If a block changes a record several times, this is the cause of the last change.

@@ -8,7 +8,11 @@ use leasehold_api::{ArchiveStatus, Change, ChangesResponse, RecordPage, SettledP
 use leasehold_client::{Client, Transaction};
 use leasehold_cluster::{ClusterOptions, NodeId};
 use leasehold_config::{LedgerConfig, save_toml};
-use leasehold_protocol::{Answer, ChangeCause, Error, Height, HistoryQuery, Query, Version};
+use leasehold_net::write_frame;
+use leasehold_protocol::wire::{LedgerRequest, encode_value};
+use leasehold_protocol::{
+    Answer, ChangeCause, Consistency, Error, Height, HistoryQuery, Query, Version,
+};
 use serde_json::{Value, from_value};
 
 use crate::history::{restore_backup, run_command};
@@ -280,6 +284,41 @@ fn voters_keep_their_logs_for_the_archives() {
         let probe =
             async || Ok((leader.get_metric("leasehold_unarchived_entries")? < 20.0).then_some(()));
         wait_until("the leader to learn that its log is stored", probe).await
+    });
+}
+
+#[test]
+fn consumers_that_do_not_read_hold_little_memory_and_delay_no_other() {
+    run_system(add_archives, async |system| {
+        for batch in 0..3 {
+            let keys = (0..8).map(|index| format!("large/{batch}/{index}"));
+            system
+                .client
+                .write(keys.fold(Transaction::new(), |write, key| write.put(key, [1; 60_000])))
+                .await?;
+        }
+        let expected = compare_archives(system, 0).await?;
+        let (prefix, after_height) = (String::new(), Height::ZERO);
+        let query = Query::History(HistoryQuery::Changes {
+            prefix,
+            after_height,
+            after_key: None,
+            limit: u32::MAX,
+        });
+        let consistency = Consistency::MinHeight(Height::ZERO);
+        // The answers would take 20 GB.
+        let requests =
+            encode_value(&LedgerRequest::Query { id: 1, consistency, query }).repeat(500);
+        let (old_bytes, mut connections) = (system.get_usage(ARCHIVES[0]).memory_bytes, Vec::new());
+        for _ in 0..40 {
+            connections.push(system.open_frames(ARCHIVES[0]).await?);
+            write_frame(connections.last_mut().unwrap().get_mut(), &requests).await?;
+        }
+        system.wait_for_blocks(5).await?;
+        assert_eq!(compare_archives(system, 0).await?, expected);
+        let growth = system.get_usage(ARCHIVES[0]).peak_memory_bytes.saturating_sub(old_bytes);
+        assert!(growth < 512 << 20, "the archive has grown by {growth} bytes");
+        Ok(())
     });
 }
 

@@ -29,12 +29,15 @@ const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 const DEFAULT_MAX_HISTORY_BYTES: u64 = 1 << 40;
 const DEFAULT_BLOCK_RETENTION: Duration = Duration::from_secs(6 * 3600);
 const DEFAULT_MAX_BLOCK_BYTES: u64 = 256 << 30;
+/// Of the pages that have been read for connections whose clients do not read.
+const MAX_UNSENT_BYTES: usize = 512 << 20;
 
 pub(crate) struct ArchiveHandle {
     pub archive: Arc<Archive>,
     inputs: Sender<Input>,
     /// One permit for each thread that may read the disk.
     readers: Arc<Semaphore>,
+    unsent_bytes: Arc<Semaphore>,
 }
 
 impl ArchiveHandle {
@@ -68,7 +71,9 @@ impl ArchiveHandle {
             archiver.run(peers).context("cannot write the archive").unwrap_or_else(report_failure);
         })?;
         let reader_count = (thread::available_parallelism()?.get() / 2).clamp(2, 16);
-        Ok(Some(Self { archive, inputs, readers: Arc::new(Semaphore::new(reader_count)) }))
+        let [readers, unsent_bytes] =
+            [reader_count, MAX_UNSENT_BYTES].map(|count| Arc::new(Semaphore::new(count)));
+        Ok(Some(Self { archive, inputs, readers, unsent_bytes }))
     }
 
     /// Waits while the archiver is behind, so that it misses no block. No voter waits for this node.

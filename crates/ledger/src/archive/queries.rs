@@ -10,16 +10,20 @@ use leasehold_archive::Progress;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
 use leasehold_protocol::{
-    Answer, ChangePage, Consistency, Counter, Error, Height, HistoryQuery, Query,
+    Answer, Change, ChangePage, Consistency, Counter, Error, Height, HistoryQuery, Query,
 };
 use tokio::sync::Mutex;
+use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
+use super::ArchiveHandle;
 use crate::NodeHandle;
 
 /// After this time without its block, a consumer should try another archive.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PENDING_QUERIES: usize = 1024;
+/// A larger page counts against `ArchiveHandle::unsent_bytes` until its connection takes it.
+const SMALL_PAGE_BYTES: usize = 64 * 1024;
 
 /// The history queries of one connection. They advance only while it can take a response, and read
 /// one at a time, so a client that does not read holds one page.
@@ -38,10 +42,9 @@ impl HistoryQueries {
     ) -> Result<(), Error> {
         query.check_fields()?;
         if self.pending.len() >= MAX_PENDING_QUERIES {
-            return Err(Error::Overloaded {
-                reason: format!("the connection has {MAX_PENDING_QUERIES} pending history queries"),
-                retry_after_ms: BLOCK_TIME.as_millis() as u32,
-            });
+            return Err(report_overload(format!(
+                "the connection has {MAX_PENDING_QUERIES} pending history queries"
+            )));
         }
         let (node, reader) = (node.clone(), self.reader.clone());
         let answer = async move {
@@ -137,14 +140,38 @@ impl NodeHandle {
         &self,
         query: HistoryQuery,
     ) -> Result<(Height, ChangePage), Error> {
-        let handle = self.get_archive()?;
-        let permit = handle.readers.clone().acquire_owned().await;
-        let archive = handle.archive.clone();
-        let read = move || {
-            let _permit = permit;
-            archive.answer_query(&query)
-        };
-        let result = tokio::task::spawn_blocking(read).await;
-        result.map_err(|error| Error::Unavailable(format!("the read has failed: {error}")))?
+        let ArchiveHandle { archive, readers, unsent_bytes, .. } = self.get_archive()?;
+        let (archive, readers, unsent_bytes) =
+            (archive.clone(), readers.clone(), unsent_bytes.clone());
+        // Nothing polls the caller while its client does not read, so it must hold no reader's permit.
+        let mut task = JoinSet::new();
+        task.spawn(async move {
+            let permit = readers.acquire_owned().await;
+            let read = move || (archive.answer_query(&query), permit).0;
+            let (height, page) = spawn_blocking(read).await.unwrap_or_else(report_shutdown)?;
+            let changes = page.blocks.iter().flat_map(|block| &block.changes);
+            let byte_count =
+                changes.map(|change| size_of::<Change>() + change.count_bytes()).sum::<usize>();
+            let charged_bytes = if byte_count > SMALL_PAGE_BYTES { byte_count as u32 } else { 0 };
+            let charge = unsent_bytes.try_acquire_many_owned(charged_bytes);
+            Ok((
+                height,
+                page,
+                charge.map_err(|_| {
+                    report_overload("too many pages of history are unsent".to_owned())
+                })?,
+            ))
+        });
+        let result = task.join_next().await.expect("the set has a task");
+        result.unwrap_or_else(report_shutdown).map(|(height, page, _charge)| (height, page))
     }
+}
+
+fn report_overload(reason: String) -> Error {
+    Error::Overloaded { reason, retry_after_ms: BLOCK_TIME.as_millis() as u32 }
+}
+
+/// A node aborts at a panic, so only its runtime's end fails a task.
+fn report_shutdown<T>(_: JoinError) -> Result<T, Error> {
+    Err(Error::Unavailable("the node is stopping".to_owned()))
 }
