@@ -32,6 +32,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Watches on their own threads](watch-threads.md)
 - [The HTTP API under large reads](http-api.md)
 - [Two suspected faults that a reading of the code confirmed](replay-time-and-ipv6-subnets.md)
+- [Settled changes and the archive](archive.md)
 - [The record map: change sets above a store](record-store.md)
 
 ## Checkpoints

@@ -31,6 +31,14 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A slow store on a follower throttles no transaction, so its change sets can outgrow their quota. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
 - 500 million records have not been measured.
 
+## Archives
+
+- Only the leader sends its log. One that has lost its disk sends a snapshot to an archive that is behind, although other voters have the entries. If no other archive has those blocks, that is a `gap`.
+- An archive with a hole replaces its whole history, and so does one that finds a corrupt block when it expires. Without a peer, the old files stay in `history.replaced`, which nothing reads.
+- Only reads find corruption in the history and the blocks. Nothing scrubs them.
+- Blocks are not copied, so an archive that lost its disk has backups only from then on.
+- The simulator checks the changes, but does not run the archiver. No power loss was injected under an archive, and no size beyond the page cache was measured ([measurements](archive.md#measurements)).
+
 ## Leads
 
 Read or seen once, without a case.

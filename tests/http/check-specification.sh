@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests one node of a temporary cluster against its own /openapi.json, with schemathesis.
+# Tests a voter and an archive of a temporary cluster against their own /openapi.json, with schemathesis.
 # Usage: check-specification.sh BINARY [SCHEMATHESIS_OPTION]...
 set -euo pipefail
 binary=$(realpath "$1")
@@ -8,7 +8,7 @@ shift
 
 directory=$(mktemp -d)
 cd "$directory"
-"$binary" dev --dir cluster >dev.log 2>&1 &
+"$binary" dev --dir cluster --archives 1 >dev.log 2>&1 &
 dev_pid=$!
 trap 'kill "$dev_pid"; wait; rm -rf "$directory"' EXIT
 until grep -q '^ready' dev.log; do
@@ -35,3 +35,5 @@ COMMANDS
 
 url=$(jq -r '.[0].http' cluster/nodes.json)
 schemathesis --config-file "$config" run "$url/openapi.json" "$@"
+url=$(jq -r '.[] | select(.role == "archive") | .http' cluster/nodes.json)
+schemathesis --config-file "$config" run "$url/openapi.json" --include-tag history "$@"

@@ -134,11 +134,8 @@ impl HistoryQuery {
             }
             Self::Key { key, limit, .. } => check_key(key).map(|()| *limit)?,
         };
-        match self {
-            _ if limit == 0 => Err(Error::Invalid("limit must not be 0".to_owned())),
-            Self::Records { height: None, after_key: Some(_), .. } => Err(Error::Invalid(
-                "a later page of the settled view needs the height of the first".to_owned(),
-            )),
+        match limit {
+            0 => Err(Error::Invalid("limit must not be 0".to_owned())),
             _ => Ok(()),
         }
     }

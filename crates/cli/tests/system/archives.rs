@@ -206,7 +206,7 @@ fn serves_settled_changes_by_height_and_by_key() {
             ("/v1/changes?after=18446744073709551615", 409, "height_not_reached", "beyond"),
             ("/v1/changes/watch?after=99999", 409, "height_not_reached", "99999"),
             ("/v1/changes/records?height=99999", 409, "height_not_reached", "99999"),
-            ("/v1/changes/records?after=a", 400, "invalid", "height"),
+            ("/v1/changes/records?after=", 400, "invalid", "key"),
             ("/v1/records/history", 400, "malformed", "key"),
             ("/v1/records/history?key=", 400, "invalid", "key"),
         ] {
@@ -214,7 +214,7 @@ fn serves_settled_changes_by_height_and_by_key() {
         }
         let voter = system.create_http(NodeId::Ledger(0));
         for path in ["/v1/changes", "/v1/changes/watch", "/v1/records/history?key=a"] {
-            assert_refused(voter.send_get(path), 400, "invalid", "is no archive");
+            assert_refused(voter.send_get(path), 404, "not_found", "is no archive");
         }
         let report = run_command(system, "admin", "upgrade status")?;
         assert!(report.contains("archive-1") && report.contains("archive-2"), "{report}");

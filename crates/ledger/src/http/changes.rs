@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use futures_util::stream;
 use leasehold_api::{ChangesResponse, SettledPage, convert_changes};
@@ -15,7 +15,7 @@ use leasehold_protocol::{ChangeBlock, ChangePage, Consistency, Error, Height, Hi
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::error::{ApiResult, Query};
+use super::error::{ApiError, ApiResult, Query};
 use super::server::{Server, Shared, to_consistency};
 use super::streams::{PrefixParameters, ServerSentEvent, parse_last_event_id, respond_with_events};
 
@@ -28,6 +28,7 @@ const EVENT_END: &[u8] = b"]}\n\n";
 #[into_params(parameter_in = Query)]
 pub(super) struct ChangeParameters {
     /// The default matches every key.
+    #[param(max_length = 256)]
     prefix: Option<String>,
     /// Starts after this height. The default is the oldest that is retained.
     after: Option<u64>,
@@ -43,10 +44,12 @@ pub(super) struct ChangeParameters {
 #[into_params(parameter_in = Query)]
 pub(super) struct ViewParameters {
     /// The default matches every key.
+    #[param(max_length = 256)]
     prefix: Option<String>,
     /// Any retained height. The default includes every committed block.
     height: Option<u64>,
-    /// The `next_key` of the previous page.
+    /// The `next_key` of the previous page, whose `height` this request repeats.
+    #[param(min_length = 1, max_length = 256)]
     after: Option<String>,
     /// A page may be shorter.
     #[param(minimum = 1, maximum = 100_000, default = 1000)]
@@ -143,12 +146,11 @@ async fn run_query(
     server: &Server,
     min_height: Option<u64>,
     query: HistoryQuery,
-) -> Result<(Height, ChangePage), Error> {
-    server
-        .node
-        .prepare_history_query(to_consistency(min_height.map(Height)), &query, false)
-        .await?;
-    server.node.read_history(query).await
+) -> ApiResult<(Height, ChangePage)> {
+    let node = &server.node;
+    node.get_archive().map_err(|error| ApiError::new(StatusCode::NOT_FOUND, "not_found", error))?;
+    node.prepare_history_query(to_consistency(min_height.map(Height)), &query, false).await?;
+    Ok(node.read_history(query).await?)
 }
 
 fn create_response(height: Height, page: &ChangePage) -> ChangesResponse {
@@ -174,7 +176,9 @@ pub(super) async fn list_changes(
     cursor.after_height = Height(after.unwrap_or(0));
     let (height, mut page) = loop {
         match run_query(&cursor.server, min_height, cursor.create_query(limit)).await {
-            Err(Error::Gap { oldest }) if after.is_none() => cursor.after_height = Height(oldest),
+            Err(error) if let (None, Some(oldest)) = (after, error.detail.oldest) => {
+                cursor.after_height = Height(oldest)
+            }
             result => break result?,
         }
     };
