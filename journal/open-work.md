@@ -25,7 +25,8 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 Nodes keep their records in [the store](record-store.md#nodes-on-the-store). These limits remain:
 
-- An empty voter loads the genesis import before it fetches a state, since the handshake needs its hash.
+- An empty voter loads the genesis import before it fetches a state, since the handshake needs its hash. That is 40% of its catch-up.
+- A compaction syncs 64 MB at once, where a snapshot syncs every 16 MiB. Whether that delays the syncs of the log is not measured.
 - Snapshots and backups of the format versions 1 and 2 are migrated in memory.
 - A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.
 - A slow store on a follower throttles no transaction, so its change sets can outgrow their quota. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.

@@ -132,6 +132,20 @@ Both ends sum the pages' digests. A sender with a wrong record therefore repairs
 
 - A start without a snapshot loaded the import again. That needs space for its sort, and failed `storage/failed-install-leaves-disk-full`. The store now keeps the rows of its genesis as a cache.
 - Creating a store takes about 45 syncs. An empty one is therefore created by its first merge, or a start on a slow disk would wait for all of them.
-- `storage/power-loss-in-record-store` copies an ext4 image before each sync: 282 copies in one run, of a creation, merges, a compaction, a transfer and a migration. All loaded and replayed.
+- `storage/power-loss-in-record-store` copies an ext4 image before each sync: 282 copies in one run, of a creation, merges, a compaction, a transfer and a migration. All loaded and replayed. Without the syncs of the store the case fails.
+
+### Results
+
+Five voters with 8 million imported records of 64 B, on tmpfs, in one run on 32 cores at a load of 80. A store has 678 MiB, and a backup 734 MiB.
+
+| | Time (s) | Peak memory (MiB) |
+|---|---|---|
+| First start, with the import | 7.2 | 199 |
+| Restart until ready, before and after the first snapshot | 0.29; 0.26 | 97 |
+| Scrub, at its limit of 100 MB/s | 8.1 | |
+| Empty voter until ready | 9.9: 3.9 for the import, and 5.8 for the transfer | 559 |
+| Backup with its verification | 5.3 | 226, in the command |
+
+So a transfer and a backup exceed 100 MB/s, but a whole catch-up does not, because of the import. Neither a cold disk nor the effect of a compaction on the log's syncs has been measured.
 
 The scrub is weaker than the check that it replaces in one way: a node serves between its start and the scrub's end. Checksums cover that time, except for a value that was already wrong in the node's memory, and which it had served before the restart too.

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use leasehold_consensus::{Event, LogPosition, Role, Term};
 use leasehold_protocol::{ChainId, StateHash};
 use leasehold_replication::{
-    AgreedState, Application, Replication, ReplicationConfig, SnapshotReader, StateSource, Storage,
+    AgreedState, Application, AttachedStore, Replication, ReplicationConfig, SnapshotReader,
+    StateSource, Storage,
 };
 
 /// The state is the first byte of every entry that has one.
@@ -229,6 +230,39 @@ fn wiped_voter_and_new_replica_start_from_a_snapshot() {
         cluster.wait_for_convergence();
     }
     assert_eq!(cluster.get_node(5).0.get_status().role, Role::Replica);
+}
+
+/// Its store is deleted once the fetched snapshot is durable.
+#[test]
+fn declines_the_snapshot_of_a_state_that_a_restore_is_about_to_replace() {
+    let mut cluster = Cluster::start();
+    cluster.commit_entries(3, 1000);
+    cluster.wait_for_convergence();
+    let (leader, term) = cluster.wait_for_leader();
+    let (follower, state) = cluster.get_node((leader + 1) % 5);
+    let blocked_state = state.0.lock().unwrap();
+    follower.report_divergence();
+    let fetched = wait_for("the fetch", || {
+        Some(follower.get_status().restart_point.position).filter(|position| position.index > 0)
+    });
+    cluster.get_node(leader).0.propose(term, Bytes::from_static(&[9]));
+    let position = LogPosition { term, index: fetched.index + 1 };
+    wait_for("a commit", || (follower.get_status().commit_index >= position.index).then_some(()));
+    let offer_snapshot = || {
+        let (sender, decision) = std::sync::mpsc::channel();
+        let handle_decision = Box::new(move |is_installed| sender.send(is_installed).unwrap());
+        let snapshot = follower.write_snapshot(position, |_| Ok(())).unwrap();
+        follower.set_restart_point(
+            snapshot.attach_store(AttachedStore { byte_count: 0, handle_decision }),
+        );
+        decision.recv().unwrap()
+    };
+    assert!(!offer_snapshot());
+    drop(blocked_state);
+    wait_for("the next entry", || {
+        (state.0.lock().unwrap().committed_position == position).then_some(())
+    });
+    assert!(offer_snapshot());
 }
 
 /// Returns the address of a proxy that ends each connection after `max_bytes` from `target`.

@@ -103,6 +103,22 @@ fn writes_one_snapshot_at_a_time_when_a_short_log_would_be_slow_to_replay() {
 }
 
 #[test]
+fn writes_a_snapshot_after_400_blocks_with_changes_although_its_store_still_has_none_of_them() {
+    let mut node = Node::start_recovering().restart_uncached(0);
+    node.win_election();
+    for set_count in 1..=800 {
+        node.submit_body(ALICE, create_write("a", b"changed"));
+        node.run_prefetches();
+        node.run_block();
+        assert_eq!(node.snapshots.len(), set_count / 400);
+        if let Some(&position) = node.snapshots.last() {
+            node.sequencer.handle_snapshot_written(position);
+        }
+        node.run_block();
+    }
+}
+
+#[test]
 fn writes_a_snapshot_after_a_request_only_once_an_entry_follows_the_loaded_state() {
     let mut node = Node::start_leading();
     node.run_block();
