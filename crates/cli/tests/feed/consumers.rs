@@ -1,9 +1,10 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::Result;
 use leasehold_client::Transaction;
-use leasehold_cluster::NodeId;
+use leasehold_cluster::{NodeId, Proxies};
 use leasehold_protocol::{Height, Version};
 use serde_json::{Value, json};
 
@@ -65,6 +66,40 @@ async fn continues_a_listing_and_large_blocks_on_the_other_archive() -> Result<(
         }
     }
     assert_eq!(changes, expected);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follows_over_a_slow_link_and_leaves_an_archive_that_is_cut_off() -> Result<()> {
+    const RECORD_COUNT: usize = 20_000;
+    let Fixture { cluster, client, reader, .. } =
+        &Fixture::start(RECORD_COUNT, |options| options.proxies = Proxies::ALL)?;
+    let links = cluster.list_archives().map(|node| cluster.get_client_link(node));
+    let links = links.collect::<Result<Vec<_>>>()?;
+    // One page takes longer than the timeout.
+    links.iter().for_each(|link| link.set_bandwidth(Some(120_000)));
+    let mut feed = reader.with_timeout(Duration::from_secs(8)).follow_changes("item/", None);
+    let mut record_count = 0;
+    while record_count < RECORD_COUNT {
+        record_count += feed.next_batch().await?.block.changes.len();
+    }
+    assert_eq!(record_count, RECORD_COUNT);
+
+    for cuts_clients in [false, true] {
+        let node = NodeId::Archive(feed.get_archive_index());
+        let _partition = match cuts_clients {
+            true => cluster.isolate_from_clients(node)?,
+            false => cluster.isolate_from_ledger(node)?,
+        };
+        let height = get_height(client.write(Transaction::new().add("item/counter", 1)).await?);
+        let block = loop {
+            let block = feed.next_batch().await?.block;
+            if !block.changes.is_empty() {
+                break block;
+            }
+        };
+        assert_eq!((block.height, block.changes.len()), (height, 1));
+    }
     Ok(())
 }
 

@@ -3,11 +3,13 @@ use std::io::BufWriter;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use leasehold_client::{Client, Profile};
 use leasehold_cluster::{Cluster, ClusterOptions};
 use leasehold_protocol::import::ImportWriter;
 use tempfile::TempDir;
+
+use crate::server::retry_until_ok;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
 
@@ -53,6 +55,14 @@ impl Fixture {
         command.current_dir(self.directory.path()).env("LEASEHOLD_PROFILE", "admin.toml");
         let output = command.args(line.split(' ')).output()?;
         Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
+    }
+
+    pub async fn wait_for_sink_log(&self, expected: &str) -> Result<()> {
+        retry_until_ok(async || {
+            ensure!(self.read_sink_log().contains(expected), "no sink has logged {expected:?}");
+            Ok(())
+        })
+        .await
     }
 
     pub fn read_sink_log(&self) -> String {

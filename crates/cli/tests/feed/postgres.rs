@@ -59,6 +59,28 @@ async fn mirrors_any_key_value_lock_and_held_credit() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs PostgreSQL"]
+async fn reports_a_loads_progress_and_shows_no_row_of_an_interrupted_one() -> Result<()> {
+    let fixture = Fixture::start(100_000, |options| options.proxies.client_to_ledger = true)?;
+    let (postgres, cluster) = (Postgres::start().await?, &fixture.cluster);
+    let limit_bandwidth = |bytes_per_s| {
+        let limit_link =
+            |node| cluster.get_client_link(node).map(|link| link.set_bandwidth(bytes_per_s));
+        cluster.list_archives().try_for_each(limit_link)
+    };
+    limit_bandwidth(Some(300_000))?;
+    let sink = start_sink(&fixture, &postgres, &[])?;
+    fixture.wait_for_sink_log("loading record_count=").await?;
+    drop(sink);
+    assert!(
+        postgres.connect().await?.query("SELECT FROM leasehold_records", &[]).await?.is_empty()
+    );
+    limit_bandwidth(None)?;
+    let _sink = start_sink(&fixture, &postgres, &[])?;
+    postgres.compare_with_ledger(&fixture.reader, "").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs PostgreSQL"]
 async fn refuses_wrong_settings_and_a_table_with_other_contents() -> Result<()> {
     let (fixture, postgres) = (&Fixture::start(10, |_| {})?, &Postgres::start().await?);
     let (profile, url) = (fixture.get_path("client.toml"), postgres.get_base_url());
@@ -167,11 +189,7 @@ async fn reloads_the_table_after_a_restore() -> Result<()> {
     let genesis = GenesisFile::load(&genesis_path)?;
     GenesisFile { chain_id, backup, import: None, generation: 1, ..genesis }.save(&genesis_path)?;
     cluster.list_ledgers().try_for_each(|node| cluster.restart_node(node))?;
-    let find_hint = async || {
-        ensure!(fixture.read_sink_log().contains("replace the profile"), "no hint is logged");
-        Ok(())
-    };
-    retry_until_ok(find_hint).await?;
+    fixture.wait_for_sink_log("replace the profile").await?;
     let profile = Profile { chain_id, key: None, ..cluster.get_profile() };
     save_toml(&fixture.get_path("client.toml"), &profile)?;
     let reader = Client::new(&profile)?;
