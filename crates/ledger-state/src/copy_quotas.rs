@@ -23,12 +23,15 @@ pub struct CopyQuotas {
     pub checkpoint_bytes: u64,
     /// What [`State::get_copied_bytes`] counts for clients' transactions. The leader keeps to it.
     pub transaction_bytes: u64,
+    /// What a full block carries, which is the least of both.
+    min_bytes: u64,
 }
 
 impl CopyQuotas {
     /// Returns the size of the change sets at which clients' transactions must wait for a merge.
     pub fn get_max_unmerged_bytes(self) -> u64 {
-        self.transaction_bytes * RETAINED_BLOCKS
+        // A set waits for the next snapshot, and then for that to become the restart point.
+        (self.transaction_bytes * RETAINED_BLOCKS).max(2 * self.min_bytes * RETAINED_BLOCKS)
     }
 }
 
@@ -41,7 +44,11 @@ impl State {
             let byte_count = self.get_chain_quota().memory_limit_bytes / divisor / RETAINED_BLOCKS;
             byte_count.min(MAX_CHECKPOINT_COPY_BYTES).max(min_bytes)
         };
-        CopyQuotas { checkpoint_bytes: compute_quota(2), transaction_bytes: compute_quota(4) }
+        CopyQuotas {
+            checkpoint_bytes: compute_quota(2),
+            transaction_bytes: compute_quota(4),
+            min_bytes,
+        }
     }
 
     /// Lowers a block's quota of `page_count` steps, each of which can copy a page, to what

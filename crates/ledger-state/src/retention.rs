@@ -24,8 +24,8 @@ impl State {
         self.get_chain_quota().memory_limit_bytes / RETENTION_DIVISOR
     }
 
-    /// Whether the files that an `earlier` state keeps may exceed their part of the disk. A store
-    /// deletes none that it has replaced since the oldest version in use.
+    /// Whether the files that an `earlier` state keeps may exceed their part of the disk. At worst they
+    /// are all that the store has written since.
     pub fn retains_too_many_files(&self, earlier: &Self) -> bool {
         let [new_bytes, old_bytes] =
             [self, earlier].map(|state| state.maps.records.get_sealed_bytes());

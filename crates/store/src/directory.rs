@@ -12,7 +12,8 @@ use leasehold_protocol::Height;
 use crate::DiskStore;
 use crate::errors::{add_directory, create_corruption_error};
 
-const CACHE_BYTES: u64 = 256 << 20;
+/// The state caches single entries, and the filters and indexes are pinned. So this serves only scans.
+const CACHE_BYTES: u64 = 32 << 20;
 /// A running node has found corruption, which an open would miss because it reads no records.
 const CORRUPTION_MARK_NAME: &str = "corrupt";
 

@@ -105,7 +105,7 @@ impl Shard {
     }
 }
 
-/// One version of a store, of which only the latest accepts a batch.
+/// One version of a store. Batches do not overlap in time.
 pub struct CachedStore {
     store: Arc<dyn RecordStore>,
     version: VersionNumber,
@@ -181,6 +181,10 @@ impl RecordStore for CachedStore {
         height: Height,
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> io::Result<Arc<dyn RecordStore>> {
+        // The shards describe one line of versions, so a fork starts another cache.
+        if self.lock_shard(0).latest_version != self.version {
+            return Ok(Arc::new(Self::new(self.store.write_batch(height, changes)?)));
+        }
         let mut written_changes = Vec::new();
         let mut changes = changes.inspect(|change| written_changes.push(change.clone()));
         let (store, version) = (self.store.write_batch(height, &mut changes)?, self.version + 1);
