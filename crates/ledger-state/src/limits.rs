@@ -1,6 +1,6 @@
 //! The two limits of the chain and of each principal: on its whole state, and on the part in memory.
 
-use leasehold_protocol::{Height, Parameters, PrincipalId, Quota, Usage, UsageKind};
+use leasehold_protocol::{Error, Height, Parameters, PrincipalId, Quota, Usage, UsageKind};
 
 use crate::State;
 use crate::store::{ByteMap, define_map_set, encode_tuple};
@@ -12,6 +12,10 @@ const DEFAULT_QUOTA_BYTES: u64 = 96 << 30;
 /// With its retained versions, the chain's takes up to 32 GiB.
 const DEFAULT_CHAIN_MEMORY_BYTES: u64 = 16 << 30;
 const DEFAULT_QUOTA_MEMORY_BYTES: u64 = 8 << 30;
+/// The least limit on the chain's memory, and the same in full blocks. The retained blocks, the
+/// caches and the connections' buffers take what a lower one would leave of twice the limit.
+const MIN_CHAIN_MEMORY_BYTES: u64 = 1 << 30;
+const MIN_CHAIN_MEMORY_BLOCKS: u64 = 320;
 
 define_map_set! {
     struct MemoryLimits {
@@ -105,6 +109,19 @@ impl State {
             false => limit_bytes,
         };
         Quota { usage, limit_bytes, memory_limit_bytes }
+    }
+
+    pub(crate) fn check_chain_memory_limit(&self, limit_bytes: u64) -> Result<(), Error> {
+        let budget = self.get_parameters().budget;
+        let block_bytes = u64::from(budget.get_block_writes()) * u64::from(budget.max_write_bytes);
+        let min_bytes = MIN_CHAIN_MEMORY_BYTES.max(MIN_CHAIN_MEMORY_BLOCKS * block_bytes);
+        if limit_bytes >= min_bytes {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "the chain's limit in memory is {limit_bytes} bytes, and a ledger node cannot keep to one \
+             below {min_bytes}"
+        )))
     }
 
     /// Returns the kind of the entries of a map in memory, which earlier rules charged as `kind`.

@@ -156,7 +156,8 @@ impl PendingBlock {
                 self.state.update_account(id, |account| account.quota_bytes = limit_bytes);
             }
             QuotaChange::ChainMemory(limit_bytes) => {
-                limits.set_limit(LimitSubject::Chain, Some(limit_bytes))
+                earlier.check_chain_memory_limit(limit_bytes)?;
+                limits.set_limit(LimitSubject::Chain, Some(limit_bytes));
             }
             QuotaChange::DefaultMemory(limit_bytes) => {
                 limits.set_limit(LimitSubject::Default, Some(limit_bytes))

@@ -13,11 +13,7 @@ fn change_quota(ledger: &mut Ledger, change: QuotaChange) {
 #[test]
 fn full_memory_refuses_delegations_and_no_record() {
     let own_limit = QuotaChange::PrincipalMemory { name: "owner".into(), limit_bytes: Some(LIMIT) };
-    for (change, subject) in [
-        (own_limit, "the state of principal \"owner\" in memory"),
-        (QuotaChange::DefaultMemory(LIMIT), "the state of principal \"owner\" in memory"),
-        (QuotaChange::ChainMemory(LIMIT), "the chain's state in memory"),
-    ] {
+    for change in [own_limit, QuotaChange::DefaultMemory(LIMIT)] {
         let mut ledger = Ledger::new();
         let lease = ledger.register_lease("first");
         change_quota(&mut ledger, change);
@@ -31,7 +27,11 @@ fn full_memory_refuses_delegations_and_no_record() {
         };
         let errors = Vec::from_iter(keys.iter().filter_map(&mut start_match));
         assert_eq!(errors.len(), 13);
-        assert!(errors[0].to_string().starts_with(subject), "{}", errors[0]);
+        assert!(
+            errors[0].to_string().starts_with("the state of principal \"owner\" in memory"),
+            "{}",
+            errors[0]
+        );
 
         ledger.submit(EXECUTOR, ledger.create_commit(lease, vec![])).unwrap();
         let Allowances { owners, shared_bytes, reserved_bytes, .. } =
@@ -41,6 +41,17 @@ fn full_memory_refuses_delegations_and_no_record() {
         ledger.advance_blocks(FEED_RETENTION_BLOCKS);
         ledger.delegate_keys("again", &["record/19"]);
     }
+}
+
+/// Bug 246.
+#[test]
+fn refuses_a_limit_on_the_chains_memory_that_no_node_can_keep() {
+    let mut ledger = Ledger::new();
+    let result = ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::ChainMemory(64 << 20)));
+    assert_matches!(result, Err(Error::Invalid(message)) if message.ends_with("below 1073741824"));
+    change_quota(&mut ledger, QuotaChange::ChainMemory(1 << 30));
+    assert_eq!(ledger.state.get_chain_quota().memory_limit_bytes, 1 << 30);
+    assert_eq!(ledger.state.get_copy_quotas().transaction_bytes, (1 << 30) / 176);
 }
 
 /// Bug 304: what a match leaves for a day used to count toward the quota of 8 GiB.

@@ -22,8 +22,7 @@ impl Workload {
         let (own_usage, chain_usage) = (quota.usage, state.get_chain_quota().usage);
         let limits_memory = state.get_height().0.is_multiple_of(3);
         let change = match (context.rng.random_ratio(1, 6), limits_memory) {
-            (true, false) => QuotaChange::Chain(chain_usage.get_total_bytes() + free_bytes),
-            (true, true) => QuotaChange::ChainMemory(chain_usage.get_memory_bytes() + free_bytes),
+            (true, _) => QuotaChange::Chain(chain_usage.get_total_bytes() + free_bytes),
             (false, false) => QuotaChange::Principal {
                 name,
                 limit_bytes: Some(own_usage.get_total_bytes() + free_bytes),
@@ -44,8 +43,6 @@ impl Workload {
             (state.get_chain_quota(), state.get_quota(get_principal_id(self.process)));
         if chain.limit_bytes < parameters.max_state_bytes {
             self.submit_quota(context, now, QuotaChange::Chain(parameters.max_state_bytes));
-        } else if chain.memory_limit_bytes < parameters.max_state_bytes {
-            self.submit_quota(context, now, QuotaChange::ChainMemory(parameters.max_state_bytes));
         }
         let (name, limit_bytes) = (get_principal_name(self.process), None);
         if own.limit_bytes < parameters.default_quota_bytes {
