@@ -29,6 +29,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Reads while blocks execute](read-latency.md)
 - [Starting 100,000 matches](start-rate.md)
 - [Limiting the ledger's state](state-limits.md)
+- [Limits on memory and on disk](memory-and-disk-limits.md)
 - [Watches on their own threads](watch-threads.md)
 - [The HTTP API under large reads](http-api.md)
 - [Two suspected faults that a reading of the code confirmed](replay-time-and-ipv6-subnets.md)

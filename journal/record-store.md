@@ -96,11 +96,24 @@ compaction. The write figures are those of the last three quarters. One run each
 The state benchmark on it, with 10 million scattered records in the page cache and no prefetching, one run: 750 starts took 425 ms, a read of a live match 6 µs, and of another record 8 µs.
 Creating the store ran at 270 MB per core-second, and a scan at 225. So without prefetching the disk brings the old limit back, even when it is warm.
 
-## The design of the rest
+## Ended matches
 
-- **Locks** are in the same map, so they reach the store. That doubles the writes of a long match, and a live match would be read from disk.
-  An index of the locks in memory, 30 B for each, avoids those reads. It can be rebuilt at a start by looking up the rows' keys, but 10 million cold lookups take minutes, so store it with the rows.
-- **Names and outcomes** go into the same layers, under the key prefixes `f8` to `fe`, which no UTF-8 key has. One batch then covers them all. Each table keeps its own digest and count, over its keys without the prefix.
+Names, used names, outcomes, their index by owner, archived delegations and their two kinds of cleanup task are in the same layers, under the first bytes `f8` to `fd`, which no UTF-8 key has. One batch covers them all.
+Each keeps its digest and count over its keys without that byte, so no hash changed. `latest_numbers` stayed in memory, because each read of a lock needs it.
+
+They are queues, and a queue's head in a log-structured store is behind all of its tombstones. So:
+
+- The totals have the first due height of each kind of task, and a block takes all its due tasks in one scan from there. Outcomes are scanned from the last dropped cursor.
+- A range read has an end. Without one, filling a page at the tail of one table would pass over the dead head of the next.
+- The removal of retired names remembers its last key, outside the hash.
+- A restore would rewrite the due heights of 60 million tasks in one change set. It adds to an offset instead, and reads them once for the new digest.
+
+Sequential keys would also have filled the cache line of a filter that their common stem selects, so the stem now includes the upper half of the last byte.
+
+## The import
+
+A sorted file streams into the store in one pass. At the first key that descends, that attempt is dropped, and the file goes through an external merge sort with runs of 256 MiB, which are import files themselves.
+A first pass to learn the order would have doubled the usual case. The sort is 140 lines on the existing reader, and no library was tried.
 
 ## Nodes on the store
 

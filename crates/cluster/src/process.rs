@@ -19,6 +19,10 @@ pub struct ResourceUsage {
     pub peak_memory_bytes: u64,
     /// The resident memory of the running process.
     pub memory_bytes: u64,
+    /// The part of `memory_bytes` that is no file's.
+    pub anonymous_bytes: u64,
+    /// What the running process has written to disks.
+    pub written_bytes: u64,
 }
 
 #[derive(Default)]
@@ -87,7 +91,8 @@ impl NodeProcess {
 
     pub fn measure_usage(&mut self) -> ResourceUsage {
         let current = self.get_pid().and_then(read_usage);
-        self.usage.memory_bytes = current.map_or(0, |usage| usage.memory_bytes);
+        let ResourceUsage { cpu_time, peak_memory_bytes, .. } = self.usage;
+        self.usage = ResourceUsage { cpu_time, peak_memory_bytes, ..current.unwrap_or_default() };
         if let Some(current) = current {
             self.usage.cpu_time = self.earlier_cpu_time + current.cpu_time;
             self.usage.peak_memory_bytes =
@@ -117,9 +122,13 @@ fn read_usage(pid: u32) -> Option<ResourceUsage> {
         let field = status.lines().find_map(|line| line.strip_prefix(label))?;
         Some(field.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
     };
+    let transfers = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    let written_bytes = transfers.lines().find_map(|line| line.strip_prefix("write_bytes: "));
     Some(ResourceUsage {
         cpu_time: Duration::from_secs(tick_count) / rustix::param::clock_ticks_per_second() as u32,
         peak_memory_bytes: read_bytes("VmHWM:").unwrap_or(0),
         memory_bytes: read_bytes("VmRSS:").unwrap_or(0),
+        anonymous_bytes: read_bytes("RssAnon:").unwrap_or(0),
+        written_bytes: written_bytes.and_then(|field| field.parse().ok()).unwrap_or(0),
     })
 }

@@ -25,6 +25,8 @@ use crate::run::{Environment, Run, RunOptions, Signers, format_generator_name, l
 use crate::scenario::{Action, Scenario, Target};
 
 const KEY_PREFIX: &str = "bench/";
+/// Five voters on one disk import tens of millions of records for minutes.
+const START_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(900);
 const LOG_LINE_COUNT: usize = 5;
 
 #[derive(Clone, Debug)]
@@ -121,6 +123,10 @@ fn execute_run(
             usage::sample_usage(run, cluster);
             Ok(())
         });
+        let memory = run.spawn_thread(scope, "memory".into(), || {
+            usage::sample_ledger_memory(run, cluster);
+            Ok(())
+        });
         let monitor = run.spawn_thread(scope, "exits".into(), || monitor_exits(run, cluster));
         let affinity = run.spawn_thread(scope, "affinity".into(), || {
             let nodes: Vec<_> = cluster.list_ledgers().chain(unpinned_executors).collect();
@@ -130,7 +136,7 @@ fn execute_run(
             Ok(())
         });
         let result = run.execute_shards(options);
-        run.join_threads(vec![injector, usage, monitor, affinity]).and(result)
+        run.join_threads(vec![injector, usage, memory, monitor, affinity]).and(result)
     })
 }
 
@@ -178,6 +184,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
         principals,
         import: Some(import),
         use_tls: local.use_tls,
+        ready_timeout: START_TIMEOUT,
         proxies: select_proxies(&plan.scenario),
         ..ClusterOptions::new(&local.binary, directory)
     })

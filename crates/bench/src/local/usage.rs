@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use leasehold_cluster::{Cluster, NodeId, ResourceUsage};
+use leasehold_protocol::limits::VOTER_COUNT;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::{SECOND, to_seconds};
@@ -30,6 +31,8 @@ pub fn sample_usage(run: &Run, cluster: &Cluster) {
         for ((process, usage), first_usage) in processes.iter_mut().zip(usages).zip(first_usages) {
             let cpu_time = usage.cpu_time.saturating_sub(first_usage.cpu_time);
             process.cpu_cores = cpu_time.as_secs_f64() / to_seconds((now - *start).max(1));
+            let written_bytes = usage.written_bytes.saturating_sub(first_usage.written_bytes);
+            process.written_bytes_per_s = written_bytes as f64 / to_seconds((now - *start).max(1));
             process.peak_memory_bytes = usage.peak_memory_bytes;
             record_maximum(&mut process.memory_bytes_by_minute, minute, usage.memory_bytes);
         }
@@ -47,19 +50,34 @@ pub fn sample_usage(run: &Run, cluster: &Cluster) {
     (partial.processes, partial.executor_cpu) = (processes, executor_cpu);
 }
 
+/// Records the greatest anonymous memory of a voter, also during the warm-up and the final reads.
+pub fn sample_ledger_memory(run: &Run, cluster: &Cluster) {
+    let mut max_bytes = 0;
+    while run.sleep_until(run.clock.read() + SECOND / 4) {
+        let usages = cluster.list_ledgers().take(VOTER_COUNT).map(|node| cluster.get_usage(node));
+        max_bytes = usages.map(|usage| usage.anonymous_bytes).fold(max_bytes, u64::max);
+    }
+    lock(&run.partial).ledger_memory_bytes = Some(max_bytes);
+}
+
 fn read_own_usage() -> ResourceUsage {
     let read_size = |name| read_size_field("/proc/self/status", name).unwrap_or(0);
     ResourceUsage {
         cpu_time: Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default(),
         peak_memory_bytes: read_size("VmHWM:"),
         memory_bytes: read_size("VmRSS:"),
+        ..ResourceUsage::default()
     }
 }
 
 /// The node or a fault may remove a file at any moment, and it then counts as empty.
 fn sum_file_sizes(directory: &Path) -> u64 {
     let entries = directory.read_dir().into_iter().flatten().flatten();
-    entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.len()).sum()
+    let count_bytes = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => sum_file_sizes(&entry.path()),
+        metadata => metadata.map_or(0, |metadata| metadata.len()),
+    };
+    entries.map(count_bytes).sum()
 }
 
 fn record_maximum(maximums: &mut Vec<u64>, index: usize, value: u64) {

@@ -25,7 +25,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 33] = [
+pub const MEASURED_NAMES: [&str; 34] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -46,6 +46,7 @@ pub const MEASURED_NAMES: [&str; 33] = [
     "resume_s",
     "lost_ticks",
     "executor_cpu_cores",
+    "ledger_memory_gib",
     "applied_p999_ms",
     "longest_pause_s",
     "planned_pause_s",
@@ -174,6 +175,7 @@ fn compute_measured(
         Some(to_seconds(totals.worst_resume)),
         Some(totals.lost_ticks as f64),
         totals.executor_cpu_cores,
+        partial.ledger_memory_bytes.map(|byte_count| byte_count as f64 / f64::from(1 << 30)),
         Some(get_quantile(Metric::Applied, 0.999) * 1e3),
         Some(to_seconds(partial.longest_pause)),
         Some(to_seconds(totals.planned_pause)),

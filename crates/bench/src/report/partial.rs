@@ -156,6 +156,8 @@ pub struct ProcessUsage {
     pub name: String,
     /// The mean over the measured window.
     pub cpu_cores: f64,
+    #[serde(default)]
+    pub written_bytes_per_s: f64,
     pub peak_memory_bytes: u64,
     /// The greatest sample in each minute of the window, which shows whether the use is flat.
     pub memory_bytes_by_minute: Vec<u64>,
@@ -172,6 +174,9 @@ pub struct Partial {
     pub standby_requested_s: f64,
     pub standby_attached_s: f64,
     pub longest_unprotected_s: f64,
+    /// The greatest anonymous memory of a voter.
+    #[serde(default)]
+    pub ledger_memory_bytes: Option<u64>,
     pub counters: BTreeMap<String, u64>,
     pub violations: Violations,
     /// Each fails the run. The value counts its occurrences.
@@ -247,6 +252,7 @@ impl Partial {
             add_message(&mut self.invalid_reasons, message, count);
         }
         self.ledger = self.ledger.take().or(other.ledger);
+        self.ledger_memory_bytes = self.ledger_memory_bytes.max(other.ledger_memory_bytes);
         self.processes.extend(other.processes);
         self.executor_cpu.extend(other.executor_cpu);
     }
