@@ -5,10 +5,8 @@ import { startMatches, summarizeMatches } from "./bridge-matches.mjs";
 
 const DURATION_SECONDS = 65;
 
-export async function freezeVoters({ blocksUdp }) {
-  const cluster = await Cluster.start({ executorCount: 6, bridge: true });
-  if (blocksUdp)
-    cluster.bridge.dropPackets(cluster.voters, cluster.executors, "meta l4proto udp", true);
+/** Starts a match on each executor, calls `injectFaults`, and returns the verdict. */
+export async function checkLeases(cluster, injectFaults) {
   const client = cluster.bridge.createClient();
   const matchLists = await Promise.all(
     cluster.executors.map(({ name }) =>
@@ -22,18 +20,7 @@ export async function freezeVoters({ blocksUdp }) {
   );
   const matches = matchLists.flat();
   await sleep(2000);
-  const getFreezeMs = () =>
-    isControl
-      ? DURATION_SECONDS * 1000
-      : getOption("freeze-ms", 2000) * (0.8 + 0.4 * Math.random());
-  for (const deadline = getTime() + DURATION_SECONDS; getTime() < deadline;) {
-    cluster.voters.forEach((voter) => voter.child.kill("SIGSTOP"));
-    const heal = cluster.bridge.dropPackets(cluster.voters, cluster.executors, "", true);
-    await sleep(getFreezeMs());
-    heal();
-    cluster.voters.forEach((voter) => voter.child.kill("SIGCONT"));
-    await sleep(getOption("run-ms", 300));
-  }
+  await injectFaults();
   await sleep(8000);
   const infos = await Promise.all(matches.map((match) => client.getDelegation(match.number)));
   const blockCounts = infos.flatMap((info) =>
@@ -43,4 +30,24 @@ export async function freezeVoters({ blocksUdp }) {
     hasPassed: blockCounts.length === 0,
     message: `${summarizeMatches(matches).text}; blocks from the last checkpoint to each revert: [${blockCounts}]`,
   };
+}
+
+export async function freezeVoters({ blocksUdp }) {
+  const cluster = await Cluster.start({ executorCount: 6, bridge: true });
+  if (blocksUdp)
+    cluster.bridge.dropPackets(cluster.voters, cluster.executors, "meta l4proto udp", true);
+  return checkLeases(cluster, async () => {
+    const getFreezeMs = () =>
+      isControl
+        ? DURATION_SECONDS * 1000
+        : getOption("freeze-ms", 2000) * (0.8 + 0.4 * Math.random());
+    for (const deadline = getTime() + DURATION_SECONDS; getTime() < deadline;) {
+      cluster.voters.forEach((voter) => voter.child.kill("SIGSTOP"));
+      const heal = cluster.bridge.dropPackets(cluster.voters, cluster.executors, "", true);
+      await sleep(getFreezeMs());
+      heal();
+      cluster.voters.forEach((voter) => voter.child.kill("SIGCONT"));
+      await sleep(getOption("run-ms", 300));
+    }
+  });
 }
