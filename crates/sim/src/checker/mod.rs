@@ -134,6 +134,7 @@ impl Checker {
             let infos: Vec<_> = active.filter_map(|&it| self.find_delegation(it)).collect();
             let transactions = self.decode_transactions(&block, counters);
             self.revokes.record_final_revokes(&transactions);
+            self.record_slot_resets(&infos, now);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.check_failovers(now, &infos);
             self.timers.check_block(&block);

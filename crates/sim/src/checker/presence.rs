@@ -7,7 +7,8 @@ use std::time::Duration;
 use leasehold_client_core::HandleId;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
-    DelegationNumber, LeaseEvent, LeaseId, SlotIndex, Time, UNREACHABLE_REPORT_LIFETIME,
+    DelegationInfo, DelegationNumber, LeaseEvent, LeaseId, SlotIndex, Time,
+    UNREACHABLE_REPORT_LIFETIME, iterate_slots,
 };
 
 use super::Checker;
@@ -49,6 +50,8 @@ struct SlotHistory {
     /// The last time at which it had lost such a holder, or had a faulty one.
     cause_time: Option<Time>,
     audible_time: Time,
+    /// The last block that reset or closed it, of which a witness can learn before the holder.
+    reset_time: Time,
 }
 
 #[derive(Default)]
@@ -158,14 +161,16 @@ impl PresenceHistory {
     ) -> Option<bool> {
         let (number, _) =
             witness.service.filter(|_| self.get_service_time(witness, now) >= timeout)?;
+        let history = self.slots.get(&(witness.origin, slot));
         let mut holders = samples
             .iter()
             .filter(|other| other.slot == Some(slot) && other.service == witness.service);
         if holders.any(|holder| self.get_service_time(holder, now) >= timeout) {
-            return Some(true);
+            return history
+                .is_none_or(|history| now - history.reset_time >= timeout)
+                .then_some(true);
         }
-        let audible_time =
-            self.slots.get(&(witness.origin, slot)).map(|history| history.audible_time);
+        let audible_time = history.map(|history| history.audible_time);
         let report_end =
             self.report_times.get(&number).map(|&time| time + UNREACHABLE_REPORT_LIFETIME);
         (now - audible_time.max(report_end).unwrap_or_default() >= timeout).then_some(false)
@@ -204,6 +209,19 @@ impl Checker {
                     );
                     *counters.entry("presence.program_view_checked").or_default() += 1;
                 }
+            }
+        }
+    }
+
+    /// `infos` are the delegations that were active before the latest block, as of that block.
+    pub(super) fn record_slot_resets(&mut self, infos: &[DelegationInfo], now: Time) {
+        for DelegationInfo { assignment, terms, .. } in infos {
+            let state = self.get_state_at(self.get_height() - 1);
+            let previous = super::find_delegation(state, assignment.number).expect("it was active");
+            let slots = (terms.closed_slots & !previous.terms.closed_slots)
+                | terms.slot_generations.find_raised_slots(&previous.terms.slot_generations);
+            for slot in iterate_slots(slots) {
+                self.presence.slots.entry((assignment.origin, slot)).or_default().reset_time = now;
             }
         }
     }
