@@ -446,3 +446,4 @@ On `be0bbfd`, with the [narrower exemptions](bugs/bug-105-simulator-excuses-too-
 
 A seed takes 1.15 s of processor time without the profile-guided build, so 20,000 take 6.4 core-hours. The profile of 24 seeds is flat: no function has over 6%.
 With their callees, the check of watches has 13%, the followers' execution 13%, the verification of signatures 6% and state hashes 6%. Nothing was changed, since no part would gain more than that.
+With the record store, presence and the check of settled changes, 1,000 seeds of `25572e88` took 2.0 s each on a busy host. Two failed, both because a witness learned of a slot's reset or closing before its holder, which the check now allows.
