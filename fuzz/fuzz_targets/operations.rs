@@ -2,7 +2,9 @@
 #![no_main]
 
 use leasehold_machine::{Constraints, Transition};
-use leasehold_protocol::{KeyList, KeyTable, RecordSet, UpdateWriter, apply_update_delta, apply_write_set, check_limit};
+use leasehold_protocol::{
+    KeyList, KeyTable, RecordSet, UpdateWriter, apply_update_delta, apply_write_set, check_limit,
+};
 
 const MAX_VALUE_BYTES: usize = 200;
 
@@ -27,7 +29,8 @@ libfuzzer_sys::fuzz_target!(|transactions: Vec<&[u8]>| {
         if let Ok(changes) = transition.apply_operations(&mut records, operations, &constraints) {
             let (keys, versions) = (&mut keys.clone(), (&mut Vec::new(), ()));
             let (mut subscriber, mut delta) = (replica.clone(), Vec::new());
-            UpdateWriter::encode_write_set((keys, &replica), changes.write_set, &mut delta).unwrap();
+            UpdateWriter::encode_write_set((keys, &replica), changes.write_set, &mut delta)
+                .unwrap();
             apply_update_delta(keys, &mut subscriber, (&mut Vec::new(), ()), &delta).unwrap();
             assert_eq!(records, subscriber);
             apply_write_set(keys, &mut replica, versions, changes.write_set, |_, _, _| {}).unwrap();
