@@ -52,6 +52,8 @@ struct SlotHistory {
     audible_time: Time,
     /// The last block that reset or closed it, of which a witness can learn before the holder.
     reset_time: Time,
+    /// It has been in the committed view of its program.
+    was_committed: bool,
 }
 
 #[derive(Default)]
@@ -122,6 +124,19 @@ impl PresenceHistory {
                 || *cause_time >= Some(history.start_time - MAX_CAUSE_AGE),
             "presence: slot {slot} of {origin} disconnects although {holders:?} has had no fault"
         );
+    }
+
+    fn check_committed_view(&mut self, origin: DelegationNumber, view: u64) {
+        for slot in 0..SLOT_COUNT {
+            let SlotHistory { holders, cause_time, was_committed, .. } =
+                self.slots.entry((origin, slot)).or_default();
+            let is_connected = view >> slot & 1 == 1;
+            *was_committed |= is_connected;
+            assert!(
+                is_connected || !*was_committed || holders.is_empty() || cause_time.is_some(),
+                "presence: the program of {origin} loses slot {slot} although {holders:?} has had no fault"
+            );
+        }
     }
 
     fn record_samples(&mut self, now: Time, samples: &[PresenceSample]) {
@@ -234,8 +249,10 @@ impl Checker {
         (tick_height == self.get_height()).then_some(grant.connected_slots)
     }
 
-    /// The ledger's view is that which the handlers have left in the same checkpoint's records.
-    pub(super) fn check_program_views(&self, counters: &mut Counters) {
+    /// The ledger's view is that which the handlers have left in the same checkpoint's records, and
+    /// no slot leaves it without a cause.
+    pub(super) fn check_program_views(&mut self, counters: &mut Counters) {
+        let mut views = Vec::new();
         for &number in self.list_active_delegations() {
             let info = self.find_delegation(number).expect("the delegation is active");
             if info.terms.program.is_none() || info.committed_height < self.get_height() {
@@ -251,6 +268,10 @@ impl Checker {
             if view & TRAPPING_SLOT_BIT != 0 {
                 *counters.entry("presence.committed_after_trap").or_default() += 1;
             }
+            views.push((info.assignment.origin, view));
         }
+        views
+            .into_iter()
+            .for_each(|(origin, view)| self.presence.check_committed_view(origin, view));
     }
 }
