@@ -46,7 +46,7 @@ impl Cli {
         assert_failure(self.create_command(line).arg("--json").output().unwrap(), code, cause);
     }
 
-    fn spawn_json(&self, line: &str) -> Background {
+    pub fn spawn_json(&self, line: &str) -> Background {
         Background(self.create_command(line).arg("--json").spawn().unwrap())
     }
 }
@@ -67,10 +67,10 @@ fn assert_fields(actual: &Value, expected: Value) {
 }
 
 /// A process that is killed when the test ends.
-struct Background(Child);
+pub struct Background(Child);
 
 impl Background {
-    fn read_lines(&mut self) -> impl Iterator<Item = String> + use<> {
+    pub fn read_lines(&mut self) -> impl Iterator<Item = String> + use<> {
         BufReader::new(self.0.stdout.take().unwrap()).lines().map(Result::unwrap)
     }
 

@@ -23,6 +23,7 @@ mod models;
 mod offline_backup;
 mod overload;
 mod payments;
+mod presence;
 mod private_records;
 mod program_isolation;
 mod programs;
