@@ -74,6 +74,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Replacing a running match's program](program-replacement.md)
 - [The encoding of updates](update-encoding.md)
 - [Seats, renewed tokens and stale inputs](seats.md)
+- [Presence and messages](presence.md)
 
 ## Records, payments and permissions
 

@@ -3,6 +3,8 @@
 What is known to be wrong, weak or untested. Delete an item with its fix. The manual has the [known issues](../docs/known-issues.md).
 
 ## Defects and limits
+- [Presence](presence.md) takes 6 s instead of 5 s in a match that is wholly silent. A slot stays connected while any player keeps reporting the delegation as unreachable, and after all of an executor's connections have closed together, until it hears a client.
+- Within its token's rates, a player's messages can fill the link of another player, whose updates wait behind them.
 
 - While a path to the ledger has a round trip above 3 s, its executor keeps its lease but stays behind its self-fence, and it cannot replace a connection or register ([delays](path-delays.md#what-remains)).
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.

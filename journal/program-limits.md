@@ -48,6 +48,20 @@ a call passes, or that can differ where paths merge: a block's parameters and re
 A call's charge was capped at 10 ns per unit, so that a preempted thread would not charge an innocent owner. The thread's CPU clock tells the two apart, but is a system call.
 It is now read at most every 250 µs, and after any longer call. The charge also covers applying and publishing the write set.
 
+`leasehold-capacity program-isolation` gave these latencies of a quiet match beside eight of another owner, on a 32-core EPYC virtual machine under other load:
+
+| Their program | p50 ms | p99 ms |
+|---|---|---|
+| None | 0.19 | 3.1 |
+| An endless loop | 0.26 | 1.1 |
+| Ticks just within the fuel | 0.16 | 1.1 |
+| Deep recursion | 0.21 | 0.4 |
+| Growing and writing all memory | 0.24 | 0.7 |
+| 25,000 patches in 448 KiB | 0.31 | 2.6 |
+| Rotating 1,000 loop parameters | 0.16 | 1.4 |
+| Searching for leftover memory | 0.44 | 0.6 |
+| A slow compilation | 0.14 | 0.3 |
+
 ## Address space
 
 Guard regions make a program's memory reserve 4 GiB. Explicit bounds checks need 8.3 MiB, but every store has three of them, for its target and two marks.

@@ -1,9 +1,10 @@
 //! Times the engine alone, without sockets:
-//! `measure_engine MATCHES UPDATES_PER_TRANSACTION [--guarded]`.
+//! `measure_engine MATCHES UPDATES_PER_TRANSACTION [SUBSCRIBERS] [--guarded] [--messages]`.
 //!
 //! Each match has 50 records of 64 bytes, and patches 12 bytes of each ten times per virtual
 //! second. A stub ledger grants the whole budget and includes every commit.
 //! `--guarded` adds a value guard and a transfer to each transaction.
+//! `--messages` sends each transaction's bytes to the match's subscribers as a message instead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,8 @@ impl Harness {
                     LedgerAction::SendTcpProbe { .. } => {}
                 }
             }
+            // Checkpoints wait for this queue.
+            while self.engine.poll_tick_connection().is_some() {}
             if self.engine.get_deadline() > self.now {
                 return;
             }
@@ -88,7 +91,7 @@ impl Harness {
                 let answer = Answer::Parameters(Parameters::default());
                 self.respond(LedgerResponse::Answer { id, height, answer });
             }
-            LedgerRequest::Submit { id, .. } => {
+            LedgerRequest::Relay { id, .. } => {
                 let result = Ok(Effect::Registered { lease: LEASE, expiry_height });
                 let receipt = Receipt { height: height + 1, index: 0, result };
                 self.respond(LedgerResponse::Receipt { id, receipt });
@@ -143,23 +146,24 @@ impl Harness {
         self.respond(LedgerResponse::WriteCredit(credit));
     }
 
-    fn open_match(&mut self, index: usize, token: &bytes::Bytes) {
+    /// Client 0 is the match's writer, and the others subscribe.
+    fn open_match(&mut self, index: usize, client: usize, token: &bytes::Bytes) {
+        let claim = SlotClaim { slot: 0, holder_id: 1, attempt: 1, rank: None };
         let open = Open {
             channel: (index / CONNECTION_COUNT) as u32,
             assignment: create_assignment(index),
             token: token.clone(),
-            writer: Some(SlotClaim { slot: 0, holder_id: 1, attempt: 1, rank: None }),
-            subscription: None,
+            writer: (client == 0).then_some(claim),
+            subscription: (client > 0).then(Subscription::default),
             replays: false,
         };
-        let (connection, payload) =
-            (index % CONNECTION_COUNT, ExecutorRequest::Open(Box::new(open)));
-        self.engine.handle_client_payload(
-            connection,
-            &encode_value(&payload),
-            Duration::ZERO,
-            self.now,
-        );
+        self.send_request(index, client, &ExecutorRequest::Open(Box::new(open)));
+    }
+
+    fn send_request(&mut self, index: usize, client: usize, request: &ExecutorRequest<'_>) {
+        let connection = client * CONNECTION_COUNT + index % CONNECTION_COUNT;
+        let payload = encode_value(request);
+        self.engine.handle_client_payload(connection, &payload, Duration::ZERO, self.now);
         self.engine.take_output(connection, self.now, &mut Vec::new());
     }
 }
@@ -213,7 +217,7 @@ fn create_grant(index: usize) -> Grant {
     }
 }
 
-fn start_harness(match_count: usize) -> Harness {
+fn start_harness(match_count: usize, subscriber_count: usize) -> Harness {
     let key = SigningKey::from_seed([1; 32]);
     let signer = key.get_public_key();
     let token = Token {
@@ -256,8 +260,10 @@ fn start_harness(match_count: usize) -> Harness {
     harness.run_tasks();
     harness.events.extend((0..match_count).map(create_notice));
     harness.seal_block();
-    (0..CONNECTION_COUNT).for_each(|_| _ = harness.engine.open_connection(Time::ZERO));
-    (0..match_count).for_each(|index| harness.open_match(index, &token));
+    for client in 0..=subscriber_count {
+        (0..CONNECTION_COUNT).for_each(|_| _ = harness.engine.open_connection(Time::ZERO));
+        (0..match_count).for_each(|index| harness.open_match(index, client, &token));
+    }
     harness
 }
 
@@ -266,7 +272,7 @@ fn append_tick(
     index: usize,
     tick: usize,
     batch_size: usize,
-    is_guarded: bool,
+    (is_guarded, is_message): (bool, bool),
     rng: &mut SmallRng,
 ) {
     let records: [u16; RECORD_COUNT as usize] = std::array::from_fn(|record| record as u16);
@@ -282,7 +288,12 @@ fn append_tick(
             Operation::Patch { record, offset, bytes }.encode(&mut operations);
         }
         let channel = (index / CONNECTION_COUNT) as u32;
-        append_value(payload, &ExecutorRequest::Apply { channel, number, operations: &operations });
+        let recipients = Recipients { slots: 0, has_observers: true };
+        let request = match is_message {
+            true => ExecutorRequest::SendMessage { channel, recipients, payload: &operations },
+            false => ExecutorRequest::Apply { channel, number, operations: &operations },
+        };
+        append_value(payload, &request);
     }
 }
 
@@ -295,14 +306,19 @@ fn append_guarded_transfer(operations: &mut Vec<u8>, rng: &mut SmallRng) {
 }
 
 fn main() {
-    let is_guarded = std::env::args().any(|argument| argument == "--guarded");
+    let has_flag = |flag| std::env::args().any(|argument| argument == flag);
+    let flags = (has_flag("--guarded"), has_flag("--messages"));
     let arguments: Vec<usize> =
         std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
-    let [match_count @ (1..), batch_size @ (1..)] = arguments[..] else {
-        eprintln!("usage: measure_engine MATCHES UPDATES_PER_TRANSACTION [--guarded]");
+    let [match_count @ (1..), batch_size @ (1..), ..] = arguments[..] else {
+        eprintln!(
+            "usage: measure_engine MATCHES UPDATES_PER_TRANSACTION [SUBSCRIBERS] [--guarded] [--messages]"
+        );
         std::process::exit(2);
     };
-    let mut harness = start_harness(match_count);
+    let subscriber_count = arguments.get(2).copied().unwrap_or(0);
+    let mut harness = start_harness(match_count, subscriber_count);
+    let mut subscriber_bytes = 0;
     let mut rng = SmallRng::seed_from_u64(1);
     let mut order: Vec<usize> = (0..match_count).collect();
     order.shuffle(&mut rng);
@@ -311,12 +327,13 @@ fn main() {
     for elapsed_ms in 0..WARMUP_MS + MEASURED_MS {
         harness.now += Duration::from_millis(1);
         if elapsed_ms == WARMUP_MS {
-            (apply_time, harness.task_time, harness.longest_task) = Default::default();
+            (apply_time, subscriber_bytes, harness.task_time, harness.longest_task) =
+                Default::default();
             before = harness.engine.get_status(harness.now).counters;
         }
         for &index in order.iter().skip(elapsed_ms % TICK_MS).step_by(TICK_MS) {
             let payload = &mut payloads[index % CONNECTION_COUNT];
-            append_tick(payload, index, elapsed_ms / TICK_MS, batch_size, is_guarded, &mut rng);
+            append_tick(payload, index, elapsed_ms / TICK_MS, batch_size, flags, &mut rng);
         }
         let start = read_cpu_time();
         for (connection, payload) in payloads.iter_mut().enumerate() {
@@ -325,20 +342,32 @@ fn main() {
             payload.clear();
             output.clear();
         }
+        for connection in CONNECTION_COUNT..CONNECTION_COUNT * (subscriber_count + 1) {
+            harness.engine.take_output(connection, harness.now, &mut output);
+            subscriber_bytes += output.len();
+            output.clear();
+        }
         apply_time += read_cpu_time() - start;
         harness.run_tasks();
         if elapsed_ms % BLOCK_MS == BLOCK_MS - 1 {
             harness.seal_block();
+            for index in 0..match_count {
+                let channel = (index / CONNECTION_COUNT) as u32;
+                let request = ExecutorRequest::Consumed { channel, cost: UPDATE_WINDOW };
+                (1..=subscriber_count)
+                    .for_each(|client| harness.send_request(index, client, &request));
+            }
         }
     }
     let after = harness.engine.get_status(harness.now).counters;
     assert_eq!(after.rejected_transactions, 0);
-    let update_count = after.applied_updates - before.applied_updates;
+    let update_count = match_count * usize::from(RECORD_COUNT) * MEASURED_MS / TICK_MS;
+    assert!(flags.1 || after.applied_updates - before.applied_updates >= update_count as u64);
     let checkpoint_count = after.committed_checkpoints - before.committed_checkpoints;
     println!(
-        "{:.2} ns per update, {:.2} us per checkpoint, longest task {:.2} ms, {:.0}% of a core",
+        "{:.2} ns per update, {:.2} us per checkpoint, longest task {:.2} ms, {:.1}% of a core, {subscriber_bytes} bytes to subscribers",
         apply_time.as_nanos() as f64 / update_count as f64,
-        harness.task_time.as_secs_f64() * 1e6 / checkpoint_count as f64,
+        harness.task_time.as_secs_f64() * 1e6 / checkpoint_count.max(1) as f64,
         harness.longest_task.as_secs_f64() * 1e3,
         (apply_time + harness.task_time).as_secs_f64() * 1e5 / MEASURED_MS as f64,
     );
