@@ -7,13 +7,13 @@
 - **Cost.** One sort per block, and 8 bytes per changed key while the block is retained. A node with fewer watches pays neither.
 - **Tests.** `one_watch_per_match_visits_each_key_a_bounded_number_of_times`, and the case `watches/prefix-watches-scan-every-match`.
 
-## What remains
+## The revert of a million records
 
 A watch that a node cannot serve within its 40 retained blocks gets `gap`, and skips nothing. The case above passed at a load average near 70 on 32 cores, with no watch more than 1 block behind.
 
-A mass revert still ends broad watches. With 20,000 matches of 50 records, on a debug build at a load average above 100, 12 watches of all matches
+A mass revert still ended broad watches. With 20,000 matches of 50 records, on a debug build at a load average above 100, 12 watches of all matches
 got `gap` (`watches/watch-fails-at-revert-storm`), and a single one got the block after 8.4 s.
 
 - **Cause.** The revert's watch block has the values of all million records in one message, and each watch builds its own. The SDK hears nothing meanwhile, so it moves the watch after 1.2 s, and the next node builds it too.
-- **Not built.** Sharing one block among equal watches would at best reach the 8.4 s of a single watch, and fail at twice the size. The fix is a block in parts, which changes the protocol and every SDK.
-- **Size.** By reading only: a node sends one watch block above 512 MiB at a time, and an SDK refuses one above 1 GiB, which is its limit for a frame.
+- **Fix.** A block travels in [parts](../watch-encoding.md). Sharing one block among equal watches would at best have reached the 8.4 s of a single watch, and failed at twice the size.
+- **Tests.** `sends_a_large_block_in_parts_that_add_up_to_it`, and that case.

@@ -21,8 +21,8 @@ export interface CreditHold {
 export interface RecordsFields extends TableFields {
   height: number;
   delegations: readonly ({ number: number; sequence: number } | null)[];
-  private: readonly boolean[];
-  heldCredits: readonly bigint[];
+  private: readonly (boolean | null)[];
+  heldCredits: readonly (bigint | null)[];
   heldCreditExcesses: readonly (Uint8Array | null)[];
   creditHolds: readonly (CreditHold | null)[];
 }
@@ -90,7 +90,7 @@ abstract class RecordTable {
 export class Records extends RecordTable {
   readonly height: number;
   readonly #delegations: RecordsFields["delegations"];
-  readonly #private: readonly boolean[];
+  readonly #private: RecordsFields["private"];
   readonly #heldCredits: readonly bigint[];
   readonly #creditHolds: RecordsFields["creditHolds"];
 
@@ -101,7 +101,7 @@ export class Records extends RecordTable {
     this.#private = fields.private;
     this.#heldCredits = fields.heldCredits.map(
       (amount, index) =>
-        amount +
+        (amount ?? 0n) +
         (fields.heldCreditExcesses[index]?.reduceRight(
           (high, byte) => (high << 8n) + BigInt(byte),
           0n,

@@ -65,7 +65,9 @@ fn serves_writes_reads_and_watches_across_a_wiped_leader_and_a_full_restart() ->
     let watch = LedgerRequest::Watch { id: 1, filter, after_height: Some(height - 1) };
     let mut watcher = runtime.block_on(connect_to_node(&cluster, replica))?;
     let response = runtime.block_on(watcher.send_request(&watch))?;
-    let LedgerResponse::WatchBlock { block, .. } = response else { panic!("{response:?}") };
+    let LedgerResponse::WatchPart { part, .. } = response else { panic!("{response:?}") };
+    let part = leasehold_protocol::wire::decode_value(&part)?;
+    let block = leasehold_protocol::WatchDecoder::default().decode_part(part)?.unwrap();
     assert_eq!((block.height, block.keys), (height, vec!["key".to_owned()]));
 
     cluster.wipe_node(leader)?;

@@ -13,6 +13,7 @@ use leasehold_protocol::{
 };
 
 use crate::listed_states::ListedStates;
+use crate::session::watch_cache::WatchCache;
 use crate::upload_store::UploadStore;
 use crate::{Class, Liveness, PeerVersions};
 
@@ -107,7 +108,7 @@ impl BlockRecord {
     }
 }
 
-/// Immutable once published, except for `listed_states`, `liveness` and `uploads`, so any thread reads it without a lock.
+/// Immutable once published, except for `listed_states`, `watch_cache`, `liveness` and `uploads`, so any thread reads it without a lock.
 #[derive(Clone)]
 pub struct View {
     pub name: Arc<str>,
@@ -129,6 +130,7 @@ pub struct View {
     /// For each of `blocks`, the position of the entry before it and the state there.
     parents: VecDeque<Arc<(LogPosition, State)>>,
     pub(crate) listed_states: ListedStates,
+    pub(crate) watch_cache: WatchCache,
     pub liveness: Liveness,
     pub(crate) uploads: UploadStore,
 }
@@ -150,6 +152,7 @@ impl View {
             blocks: VecDeque::new(),
             parents: VecDeque::new(),
             listed_states: ListedStates::default(),
+            watch_cache: WatchCache::default(),
             liveness: Liveness::new(node),
             uploads: UploadStore::default(),
         }
@@ -231,7 +234,7 @@ impl View {
         (self.position, self.state) = (position, state);
         self.blocks.clear();
         self.parents.clear();
-        self.listed_states = ListedStates::default();
+        (self.listed_states, self.watch_cache) = Default::default();
     }
 
     pub(crate) fn push_entry(&mut self, position: LogPosition, block: Option<Arc<BlockRecord>>) {

@@ -55,3 +55,4 @@ pub use snapshot::{
 };
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
 pub use store::{Page, RecordStore, SharedPage, StoreChange, count_uncached_reads};
+pub use watches::{CheckpointChange, WatchKeys};

@@ -47,6 +47,7 @@ mod unreachable;
 mod update;
 pub mod varint;
 mod version;
+mod watch;
 pub mod wire;
 mod write_credit;
 
@@ -89,4 +90,5 @@ pub use transaction::*;
 pub use unreachable::*;
 pub use update::*;
 pub use version::*;
+pub use watch::*;
 pub use write_credit::*;

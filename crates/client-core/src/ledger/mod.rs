@@ -260,9 +260,9 @@ impl Ledger {
             LedgerResponse::Disconnect(error) => {
                 self.drop_connection(environment, source, &error.to_string());
             }
-            LedgerResponse::WatchBlock { id, block } => {
+            LedgerResponse::WatchPart { id, part } => {
                 self.watch_nodes.observe_result(source.node);
-                self.watches.handle_block(environment, &mut self.watch_nodes, id, block);
+                self.watches.handle_part(environment, &mut self.watch_nodes, id, &part);
             }
             LedgerResponse::Refused { id, error } if source.is_for_watches => {
                 self.watches.handle_refusal(environment, &mut self.watch_nodes, id, error);

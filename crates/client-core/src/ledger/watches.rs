@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
-use leasehold_protocol::wire::{LedgerRequest, RequestId};
-use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchBlock, WatchFilter, check_limit};
+use leasehold_protocol::wire::{LedgerRequest, RequestId, decode_value};
+use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchDecoder, WatchFilter, check_limit};
 
 use super::{Nodes, OVERLOAD_SCHEDULE, Pool, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
@@ -15,6 +15,9 @@ use crate::{Credential, SortedMap};
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A watch fails once the nodes have had no room for it for this long.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A smaller part that completes no block is a snapshot, or has mostly hidden keys.
+const MIN_LARGE_PART_BYTES: usize = 16 * 1024;
 
 struct Watch {
     request: RequestId,
@@ -31,6 +34,7 @@ struct Watch {
     /// The time of the first `Overloaded` since a node last accepted the watch.
     overload_time: Option<Time>,
     backoff: Backoff,
+    decoder: WatchDecoder,
 }
 
 #[derive(Default)]
@@ -72,6 +76,7 @@ impl Watches {
             timeout_count: 0,
             overload_time: None,
             backoff,
+            decoder: WatchDecoder::default(),
         };
         self.send_watch(environment, nodes, Box::new(watch));
         request
@@ -91,14 +96,25 @@ impl Watches {
         }
     }
 
-    pub fn handle_block(
+    pub fn handle_part(
         &mut self,
         environment: &mut Environment,
         nodes: &mut Nodes,
         id: RequestId,
-        block: WatchBlock,
+        part: &[u8],
     ) {
         let Some(watch) = self.active.get_mut(&id) else { return };
+        let block = match decode_value(part).and_then(|part| watch.decoder.decode_part(part)) {
+            Ok(Some(block)) => block,
+            // The connection's other watches wait behind the parts of a large block.
+            Ok(None) if part.len() >= MIN_LARGE_PART_BYTES => {
+                let (node, retry_at) = (watch.node, environment.now + BLOCK_TIMEOUT);
+                let watches = self.active.values_mut().filter(|watch| watch.node == node);
+                return watches.for_each(|watch| watch.retry_at = watch.retry_at.max(retry_at));
+            }
+            Ok(None) => return watch.retry_at = environment.now + BLOCK_TIMEOUT,
+            Err(_) => return self.restart_watch(environment, nodes, id),
+        };
         if block.height == watch.height + 1 {
             (watch.height, watch.refusal_count) = (block.height, 0);
             (watch.timeout_count, watch.overload_time) = (0, None);
@@ -188,6 +204,7 @@ impl Watches {
         let (id, node) =
             (environment.allocate_request_id(), nodes.choose_node(environment.now, Pool::Ledger));
         (watch.node, watch.retry_at) = (None, environment.now);
+        watch.decoder = WatchDecoder::default();
         if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {
             nodes.authenticate_request(environment, connection, watch.credential.as_ref());
             let (filter, after_height) = (watch.filter.clone(), Some(watch.height));

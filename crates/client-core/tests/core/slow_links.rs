@@ -123,7 +123,9 @@ fn delivers_a_block_at_a_round_trip_above_the_first_timeout() {
                 records: Records::default(),
                 delegations: vec![],
             };
-            fixture.send_from_ledger(connection, LedgerResponse::WatchBlock { id, block });
+            let part = leasehold_protocol::WatchPart::Records { block, is_last: true };
+            let part = leasehold_protocol::wire::encode_value(&part).into();
+            fixture.send_from_ledger(connection, LedgerResponse::WatchPart { id, part });
         }
     }
     assert!(matches!(fixture.core.poll_reply(), Some((_, Ok(Reply::Block(_))))));

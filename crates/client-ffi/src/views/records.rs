@@ -1,6 +1,6 @@
 //! Records, as parallel lists in the order of their keys.
 
-use leasehold_client::protocol::{self, Height, KeyList, Version, WatchBlock};
+use leasehold_client::protocol::{self, Height, KeyList, RecordMetadata, Version, WatchBlock};
 use leasehold_client::{Records, State};
 
 use crate::value::{ToValue, Value, to_items};
@@ -17,31 +17,57 @@ impl ToValue for KeyList {
     }
 }
 
+/// Estimates the memory of a record's values in the tree, besides its contents.
+const TREE_BYTES_PER_RECORD: usize = 160;
+
 fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Records) -> Value {
-    let locks = records
-        .metadata
-        .iter()
-        .map(|metadata| metadata.delegation.map(|(number, sequence)| map! { number, sequence }));
-    let excesses = records.metadata.iter().map(|item| match item.held_credit_excess {
-        0 => Value::Null,
-        excess => excess.to_le_bytes()[..].to_value(),
-    });
-    let holds = records.metadata.iter().map(|metadata| {
-        metadata.hold_reason.map(|hold| {
-            map! { reason: hold.get_name(), delegation: hold.get_delegation(), until_height: hold.get_deadline() }
-        })
-    });
-    map! {
-        height,
-        keys,
-        values: to_items(records.values.iter()),
-        versions: to_items(records.metadata.iter().map(|metadata| metadata.version)),
-        delegations: to_items(locks),
-        private: to_items(records.metadata.iter().map(|item| item.is_private)),
-        held_credits: to_items(records.metadata.iter().map(|item| Value::Amount(item.held_credit))),
-        held_credit_excesses: to_items(excesses),
-        credit_holds: to_items(holds),
+    if cfg!(target_family = "wasm") {
+        // The heap otherwise grows in steps of 64 KiB, and each step starts a garbage collection.
+        let byte_count =
+            records.values.get_value_bytes() + TREE_BYTES_PER_RECORD * records.values.len();
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(byte_count)));
     }
+    // An item beyond a list's end reads as null, false or 0, which most records have.
+    let describe_column = |describe: &dyn Fn(&RecordMetadata) -> Option<Value>| {
+        let count = records.metadata.iter().rposition(|metadata| describe(metadata).is_some());
+        let items = records.metadata[..count.map_or(0, |last| last + 1)].iter();
+        Value::List(items.map(|metadata| describe(metadata).unwrap_or_default()).collect())
+    };
+    let describe_hold = |hold: protocol::CreditHold| {
+        map! { reason: hold.get_name(), delegation: hold.get_delegation(), until_height: hold.get_deadline() }
+    };
+    let columns = [
+        ("keys\0", keys.to_value()),
+        ("values\0", Value::from_items(records.values.iter())),
+        ("versions\0", Value::from_items(records.metadata.iter().map(|metadata| metadata.version))),
+        (
+            "delegations\0",
+            describe_column(&|metadata| {
+                metadata.delegation.map(|(number, sequence)| map! { number, sequence })
+            }),
+        ),
+        (
+            "private\0",
+            describe_column(&|metadata| metadata.is_private.then_some(Value::Boolean(true))),
+        ),
+        (
+            "held_credits\0",
+            describe_column(&|metadata| {
+                (metadata.held_credit > 0).then_some(Value::Amount(metadata.held_credit))
+            }),
+        ),
+        (
+            "held_credit_excesses\0",
+            describe_column(&|metadata| {
+                (metadata.held_credit_excess > 0)
+                    .then(|| metadata.held_credit_excess.to_le_bytes()[..].to_value())
+            }),
+        ),
+        ("credit_holds\0", describe_column(&|metadata| metadata.hold_reason.map(describe_hold))),
+    ];
+    // `map!` would copy each column.
+    map! { height }
+        .with_fields(Value::Map(columns.map(|(name, column)| (name.into(), column)).into()))
 }
 
 impl ToValue for Records {
@@ -53,7 +79,8 @@ impl ToValue for Records {
 impl ToValue for WatchBlock {
     fn to_value(&self) -> Value {
         let records = describe_records(self.height, &self.keys, &self.records);
-        map! { height: self.height, records, delegations: self.delegations }
+        let fields = map! { height: self.height, delegations: self.delegations };
+        fields.with_fields(Value::Map(vec![("records\0".into(), records)]))
     }
 }
 

@@ -177,7 +177,7 @@ impl Engine {
                 tracing::warn!(node, %error, "a voter closed the connection");
             }
             LedgerResponse::Answer { .. }
-            | LedgerResponse::WatchBlock { .. }
+            | LedgerResponse::WatchPart { .. }
             | LedgerResponse::BackupChunk { .. }
             | LedgerResponse::Operated { .. } => {}
         }

@@ -10,6 +10,8 @@ mod reads;
 mod streams;
 mod tokens;
 mod transfers;
+mod watch;
+pub(crate) mod watch_cache;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -176,7 +178,7 @@ impl Session {
                     .and_then(|()| self.tokens.verify_token(token.as_ref(), &view.state))
                     .and_then(|token| {
                         self.reads.check_watch(now, view, id, after_height)?;
-                        self.streams.add_watch(id, (filter, token), after_height)
+                        self.streams.add_watch(id, watch::Watch::new(filter, token), after_height)
                     });
                 (id, result)
             }

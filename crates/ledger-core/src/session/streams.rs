@@ -1,24 +1,20 @@
 //! The watches and the lease feed of one connection. Each is a cursor into the retained blocks.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
 use leasehold_protocol::{
-    Error, Height, LeaseEvent, LeaseId, SIGNATURE_BYTES, SignaturePurpose, Token, WatchFilter,
-    check_limit,
+    Error, Height, LeaseEvent, LeaseId, SIGNATURE_BYTES, SignaturePurpose, WatchFilter, check_limit,
 };
 
+use super::refuse_overload;
 use super::transfers::Transfers;
-use super::{Tokens, refuse_overload};
+use super::watch::Watch;
 use crate::{Command, ConnectionId, View};
 
 const MAX_WATCHES: usize = 1024;
-
-/// The token's rights are those of the latest state, so a withdrawal also ends them for old blocks.
-type Watch = (WatchFilter, Option<Arc<Token>>);
 
 struct Feed {
     id: RequestId,
@@ -62,7 +58,7 @@ impl Streams {
         watch: Watch,
         after_height: Height,
     ) -> Result<(), Error> {
-        if let WatchFilter::Prefix(prefix) = &watch.0 {
+        if let WatchFilter::Prefix(prefix) = &watch.filter {
             check_limit("the prefix's size in bytes", prefix.len(), MAX_KEY_BYTES)?;
         }
         if self.watches.len() >= MAX_WATCHES {
@@ -161,16 +157,11 @@ impl Streams {
         let entry = self.watches.first_entry()?;
         let (height, id) = *entry.key();
         let record = view.find_block(height).transpose()?;
-        let watch = entry.remove();
-        let block = record.and_then(|record| {
-            let [parent, _] = record.effects.get_states();
-            let viewer = Tokens::find_continued_viewer(watch.1.as_deref(), parent, &view.state)?;
-            Ok(record.effects.to_watch_block(&watch.0, viewer))
-        });
-        Some(match block {
-            Ok(block) => {
-                self.watches.insert((height + 1, id), watch);
-                LedgerResponse::WatchBlock { id, block }
+        let mut watch = entry.remove();
+        Some(match record.and_then(|record| watch.encode_part(view, &record.effects)) {
+            Ok((part, is_last)) => {
+                self.watches.insert((height + u64::from(is_last), id), watch);
+                LedgerResponse::WatchPart { id, part }
             }
             Err(error) => LedgerResponse::Refused { id, error },
         })

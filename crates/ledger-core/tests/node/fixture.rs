@@ -306,7 +306,7 @@ impl Node {
             LedgerResponse::Receipt { .. } => "receipt",
             LedgerResponse::Undecided { .. } => "undecided",
             LedgerResponse::Answer { .. } => "answer",
-            LedgerResponse::WatchBlock { .. } => "watch_block",
+            LedgerResponse::WatchPart { .. } => "watch_block",
             LedgerResponse::Status { .. } => "status",
             LedgerResponse::FeedBlock { .. } => "feed_block",
             LedgerResponse::Received { .. } | LedgerResponse::Uploaded { .. } => "received",

@@ -13,4 +13,5 @@ mod refusals;
 mod scheduling;
 mod sequencing;
 mod serving;
+mod watches;
 mod withdrawals;

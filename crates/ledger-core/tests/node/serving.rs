@@ -265,7 +265,7 @@ fn a_position_ahead_of_the_node_fails_only_if_a_read_index_shows_that_the_chain_
     for _ in 0..2 {
         node.run_block();
         let responses = node.take_responses(ALICE);
-        assert!(matches!(responses[..], [LedgerResponse::WatchBlock { id: 1, .. }]));
+        assert!(matches!(responses[..], [LedgerResponse::WatchPart { id: 1, .. }]));
     }
 }
 

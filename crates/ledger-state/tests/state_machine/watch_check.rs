@@ -116,6 +116,14 @@ pub fn check_watches(parent: &State, effects: &BlockEffects, viewer: Viewer<'_>)
             info.keys.as_ref().unwrap().iter().any(|held| held == key)
                 || (info.prefixes.as_ref().unwrap().has_prefix_of(key) && is_listed(&records[key]))
         });
+        if let Some(change) = effects.find_watch_checkpoint(origin, viewer)
+            && let Some(snapshot) = effects.to_watch_snapshot(&change.info, viewer)
+        {
+            let mut decoder = WatchDecoder::default();
+            assert_eq!(decoder.decode_part(WatchPart::Snapshot(Box::new(snapshot))), Ok(None));
+            let decoded = decoder.decode_part(WatchPart::Checkpoint(change.checkpoint));
+            assert_eq!(decoded, Ok(Some(block.clone())), "a delta differs from its whole block");
+        }
         // A group's description changes with each of its members.
         let [old, new] = states.map(|state| {
             find_info(state, number, false).map(|info| DelegationInfo { group: None, ..info })

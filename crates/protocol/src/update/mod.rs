@@ -17,7 +17,7 @@ mod writer;
 
 use std::ops::Range;
 
-pub use reader::{apply_update_delta, visit_changes};
+pub use reader::{apply_change, apply_update_delta, visit_changes};
 use serde::{Deserialize, Serialize};
 pub use writer::UpdateWriter;
 

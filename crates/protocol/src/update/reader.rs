@@ -98,7 +98,8 @@ pub fn apply_update_delta<V: Copy>(
     apply_with_preamble(keys, records, versions, delta, |_, _, _| {}, apply_body)
 }
 
-fn apply_change(
+/// Returns `None` if `change` does not fit the record.
+pub fn apply_change(
     records: &mut RecordSet,
     index: RecordIndex,
     change: RecordChange<'_>,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Consistency, Demand, Error, FeedBlock, GrantRange, Height, LeaseId, NodeIndex,
-    NodeStatus, PublicKey, Query, Receipt, SignedTransaction, StateHash, TransactionId, WatchBlock,
+    NodeStatus, PublicKey, Query, Receipt, SignedTransaction, StateHash, TransactionId,
     WatchFilter, WriteCredit,
 };
 
@@ -185,9 +185,10 @@ pub enum LedgerResponse {
         height: Height,
         answer: Answer,
     },
-    WatchBlock {
+    WatchPart {
         id: RequestId,
-        block: WatchBlock,
+        /// The encoding of a [`crate::WatchPart`], which watches share.
+        part: Bytes,
     },
     Status {
         id: RequestId,

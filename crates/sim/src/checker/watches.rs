@@ -43,9 +43,11 @@ impl Checker {
     /// The comparison with the committed block covers the session, the wire and the SDK.
     pub fn check_received_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
         let expected =
-            self.get_block(block.height).effects.to_watch_block(filter, Viewer::Unrestricted);
+            self.get_block(block.height).effects.to_watch_block(filter, Viewer::Anonymous);
         assert_eq!(*block, expected, "P3: a watch differs from the committed block");
-        self.check_watch_block(filter, block);
+        if let WatchFilter::Prefix(_) = filter {
+            self.check_watch_block(filter, block);
+        }
     }
 
     /// `block` is that of an anonymous watch.

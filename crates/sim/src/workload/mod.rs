@@ -256,7 +256,14 @@ impl Workload {
 
     fn start_watch(&mut self, context: &mut Context, now: Time) {
         let height = context.checker.get_height().saturating_sub(context.rng.random_range(0..45));
-        let filter = WatchFilter::Prefix(format!("balance/{}", context.rng.random_range(0..4)));
+        let latest = context
+            .matches
+            .last()
+            .and_then(|target| handles::find_latest_delegation(context, target));
+        let filter = match latest.filter(|_| context.rng.random()) {
+            Some(info) => WatchFilter::Delegation(info.assignment.origin),
+            None => WatchFilter::Prefix(format!("balance/{}", context.rng.random_range(0..4))),
+        };
         let id = self.core.start_watch(now, filter.clone(), None, height);
         self.requests.insert(id, Request::Watch { filter, height });
         self.is_watching = true;

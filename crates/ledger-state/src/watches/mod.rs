@@ -4,12 +4,15 @@
 //! its read after the block. A prefix locks or hides any number of absent keys, and the state does
 //! not remember the deleted ones. So a record's last report is the one that removes it from a copy.
 
+mod checkpoints;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 use std::sync::OnceLock;
 
 use leasehold_protocol::{DelegationNumber, WatchBlock, WatchFilter};
 
+pub use self::checkpoints::CheckpointChange;
 use crate::change_group::ChangeGroup;
 use crate::effects::{ChangedRecords, DelegationChange, LoggedWrite};
 use crate::records::{RecordReader, RecordView, collect_records};
@@ -25,6 +28,30 @@ enum ChangeKind {
 }
 
 type KeyChange<'a> = (&'a str, ChangeKind);
+
+/// A part ends after this many keys, or with the value that reaches this size.
+const PART_KEY_COUNT: usize = 4096;
+const PART_VALUE_BYTES: usize = 512 * 1024;
+
+/// The keys that one filter's watch block may have, in ascending order.
+pub struct WatchKeys {
+    text: String,
+    /// The end of each key in `text`.
+    ends: Vec<(u32, ChangeKind)>,
+    numbers: BTreeSet<DelegationNumber>,
+}
+
+impl WatchKeys {
+    pub fn count_bytes(&self) -> usize {
+        self.text.len() + size_of_val(&self.ends[..])
+    }
+
+    fn get_change(&self, position: usize) -> KeyChange<'_> {
+        let start = position.checked_sub(1).map_or(0, |previous| self.ends[previous].0);
+        let (end, kind) = self.ends[position];
+        (&self.text[start as usize..end as usize], kind)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct WatchIndex {
@@ -120,16 +147,52 @@ impl BlockEffects {
     /// The keys are in ascending order, and so are the delegations. A record that becomes private
     /// is reported as such once. It is then omitted, so that a watch does not show its changes.
     pub fn to_watch_block(&self, filter: &WatchFilter, viewer: Viewer<'_>) -> WatchBlock {
+        let keys = self.list_watch_keys(filter);
+        self.collect_watch_records(&keys, 0..keys.ends.len(), usize::MAX, viewer).0
+    }
+
+    /// Returns the part of the block that starts at `position` of `keys`, and that of the next part.
+    pub fn to_watch_part(
+        &self,
+        keys: &WatchKeys,
+        position: usize,
+        viewer: Viewer<'_>,
+    ) -> (WatchBlock, Option<usize>) {
+        let positions = position..keys.ends.len().min(position + PART_KEY_COUNT);
+        self.collect_watch_records(keys, positions, PART_VALUE_BYTES, viewer)
+    }
+
+    pub fn list_watch_keys(&self, filter: &WatchFilter) -> WatchKeys {
         let (mut changes, numbers) = match filter {
             WatchFilter::Prefix(prefix) => (self.list_changed_keys(prefix), BTreeSet::new()),
             WatchFilter::Delegation(number) => self.list_lineage_changes(*number),
         };
         changes.sort_unstable();
         changes.dedup_by_key(|change| change.0);
+        let mut text = String::with_capacity(changes.iter().map(|(key, _)| key.len()).sum());
+        let append_key = |&(key, kind): &KeyChange<'_>| {
+            text.push_str(key);
+            (u32::try_from(text.len()).expect("a block's keys are within the state's limit"), kind)
+        };
+        let ends = changes.iter().map(append_key).collect();
+        WatchKeys { text, ends, numbers }
+    }
+
+    fn collect_watch_records(
+        &self,
+        changes: &WatchKeys,
+        mut positions: std::ops::Range<usize>,
+        max_value_bytes: usize,
+        viewer: Viewer<'_>,
+    ) -> (WatchBlock, Option<usize>) {
         let [parent, state] = self.get_states();
         let [mut old_reader, mut reader] = [parent, state].map(RecordReader::new);
         let (mut keys, mut views, mut private_indexes) = (Vec::new(), Vec::new(), Vec::new());
-        for (key, kind) in changes {
+        let mut value_bytes = 0;
+        while value_bytes < max_value_bytes
+            && let Some(position) = positions.next()
+        {
+            let (key, kind) = changes.get_change(position);
             let mut view = reader.read_record(key);
             let mut read_old_view = || {
                 Some(old_reader.read_record(key)).filter(|it| !parent.hides_record(key, it, viewer))
@@ -151,15 +214,18 @@ impl BlockEffects {
             } else if !state.is_tracked(key, &view) {
                 view = RecordView::default();
             }
+            value_bytes += view.get_value().map_or(0, <[u8]>::len);
             keys.push(key.to_owned());
             views.push(view);
         }
         let mut records = collect_records(state, &views);
         private_indexes.into_iter().for_each(|index| records.metadata[index].is_private = true);
+        let next = Some(positions.start).filter(|&position| position < changes.ends.len());
+        let numbers = changes.numbers.iter().filter(|_| next.is_none());
         let mut delegations: Vec<_> =
-            numbers.into_iter().filter_map(|number| state.find_info(number, false)).collect();
+            numbers.filter_map(|&number| state.find_info(number, false)).collect();
         delegations.iter_mut().for_each(|info| state.filter_info(info, viewer));
-        WatchBlock { height: self.get_height(), keys, records, delegations }
+        (WatchBlock { height: self.get_height(), keys, records, delegations }, next)
     }
 
     fn list_changed_keys(&self, prefix: &str) -> Vec<KeyChange<'_>> {
@@ -192,8 +258,7 @@ impl BlockEffects {
         let mut keys =
             Vec::from_iter(changes.clone().flat_map(DelegationChange::iterate_key_changes));
 
-        let held = index.held_keys.get_or_init(|| index.group_by_holder([parent, state]));
-        let held = held.get(&origin).into_iter().flatten().map(Box::as_ref);
+        let held = self.get_held_keys().get(&origin).into_iter().flatten().map(Box::as_ref);
         // Queued credits can outlast the delegation's locks.
         let latest = state.find_latest_number(origin);
         let has_outcome =
@@ -206,6 +271,11 @@ impl BlockEffects {
         let [old_standby, standby] = [parent, state].map(|it| it.find_info(latest, false)?.standby);
         numbers.extend((old_standby != standby).then_some(latest));
         (keys, numbers)
+    }
+
+    fn get_held_keys(&self) -> &BTreeMap<DelegationNumber, Vec<Box<str>>> {
+        let index = self.get_watch_index();
+        index.held_keys.get_or_init(|| index.group_by_holder(self.get_states()))
     }
 
     fn get_watch_index(&self) -> &WatchIndex {
