@@ -1,14 +1,11 @@
 //! fjall's settings, and all that depends on its undocumented parts, for which its version is pinned.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use fjall::config::PinningPolicy;
 use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions};
 use leasehold_ledger_state::StoreChange;
-use lsm_tree::table::filter::standard_bloom::Builder;
-use lsm_tree::{InternalValue, KvPair, SeqNo, Tree, UserValue};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::errors::{convert_error, convert_read_error, create_corruption_error};
@@ -16,30 +13,6 @@ use crate::errors::{convert_error, convert_read_error, create_corruption_error};
 const KEYSPACE_NAME: &str = "records";
 /// Of one store. A table has about 64 MB, and a read of a closed one opens it.
 pub const MAX_OPEN_FILES: usize = 900;
-
-type FindEntry = dyn Fn(&[u8]) -> lsm_tree::Result<Option<InternalValue>> + Send + Sync;
-type Entries = Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>>;
-type IterateRange = dyn Fn(Range<&[u8]>) -> Entries + Send + Sync;
-
-/// The tables of one moment. fjall's own snapshot would keep every later table too, so the disk
-/// would grow without a bound during a slow transfer.
-pub struct PinnedTables {
-    find_entry: Box<FindEntry>,
-    iterate_range: Box<IterateRange>,
-}
-
-impl PinnedTables {
-    pub fn find_value(&self, key: &[u8]) -> io::Result<Option<UserValue>> {
-        let entry = (self.find_entry)(key).map_err(convert_read_error)?;
-        Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
-    }
-
-    pub fn iterate_range(&self, range: Range<&[u8]>) -> impl Iterator<Item = io::Result<KvPair>> {
-        (self.iterate_range)(range).map(|entry| {
-            entry.map(|entry| (entry.key.user_key, entry.value)).map_err(convert_read_error)
-        })
-    }
-}
 
 pub struct Database {
     pub directory: PathBuf,
@@ -105,24 +78,6 @@ impl Database {
             keyspace: keyspace.map_err(convert_error)?,
             _database: database,
         })
-    }
-
-    pub fn pin_tables(&self) -> PinnedTables {
-        let tree = &self.keyspace.tree;
-        let (levels, version) =
-            (tree.current_version(), tree.get_version_history_lock().latest_version());
-        // The types of both are private.
-        PinnedTables {
-            find_entry: Box::new(move |key| {
-                let (runs, hash) =
-                    (levels.iter_levels().flat_map(|level| level.iter()), Builder::get_hash(key));
-                let mut tables = runs.filter_map(|run| run.get_for_key(key));
-                tables.find_map(|table| table.get(key, SeqNo::MAX, hash).transpose()).transpose()
-            }),
-            iterate_range: Box::new(move |range| {
-                Box::new(Tree::create_internal_range(version.clone(), &range, SeqNo::MAX, None))
-            }),
-        }
     }
 
     /// Applies all of `changes` and syncs them, or applies none.

@@ -8,6 +8,7 @@
 mod database;
 mod directory;
 mod errors;
+mod pinned_tables;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,12 +17,13 @@ use std::{fs, io};
 use leasehold_ledger_state::{Page, RecordStore, SharedPage, StoreChange};
 use leasehold_protocol::Height;
 
+use self::database::Database;
 pub use self::database::MAX_OPEN_FILES;
 pub use self::database::verify_manifests;
-use self::database::{Database, PinnedTables};
 pub use self::directory::StoreDirectory;
 pub use self::errors::convert_read_error;
 use self::errors::{add_directory, create_corruption_error};
+use self::pinned_tables::PinnedTables;
 
 const FORMAT_VERSION: u8 = 1;
 /// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not
@@ -84,7 +86,7 @@ impl DiskStore {
     pub fn open(directory: &Path, cache_bytes: u64) -> io::Result<Self> {
         let open_directory = || {
             let database = Database::open(directory, cache_bytes)?;
-            let tables = Arc::new(database.pin_tables());
+            let tables = Arc::new(PinnedTables::new(&database.keyspace.tree, None)?);
             let height =
                 decode_height(tables.find_value(HEIGHT_KEY)?.as_deref().unwrap_or_default())?;
             let (retired_tables, writable_number) = (Mutex::default(), Mutex::new(Some(0)));
@@ -120,13 +122,9 @@ impl DiskStore {
         // Compaction comes first, so that its failure never follows a complete batch.
         database.compact_tables()?;
         database.write_batch(changes.chain([encode_height(height)]).map(Ok))?;
+        let tables = Arc::new(PinnedTables::new(&database.keyspace.tree, Some(&self.tables))?);
         let number = *writable_number.insert(self.number + 1);
-        Ok(Self {
-            tables: Arc::new(database.pin_tables()),
-            height,
-            number,
-            shared: self.shared.clone(),
-        })
+        Ok(Self { tables, height, number, shared: self.shared.clone() })
     }
 
     fn add_directory(&self, error: io::Error) -> io::Error {

@@ -444,3 +444,22 @@ fn a_transfer_creates_a_store_and_its_rows_only_if_it_is_whole() {
     let received = read_verified_rows(&receive_rows(&transfer).unwrap(), &directory).unwrap();
     assert_eq!(received.get_hash(), state.get_hash());
 }
+
+/// fjall's cache refuses the filter and the index of a large batch, and does not pin them.
+#[test]
+fn lookup_after_a_large_batch_reads_one_block() {
+    let count_read_bytes = || {
+        let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+        text.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let (directory, key_count) = (tempfile::tempdir().unwrap(), 600_000);
+    let store = create_store(&directory.path().join("store"), 3).unwrap();
+    let store = write_batch(&store, 1, key_count).unwrap();
+    let old_bytes = count_read_bytes();
+    for (key, value) in list_changes(1, key_count).step_by(2000) {
+        assert_eq!(store.find_page(&key).unwrap().len(), usize::from(value.is_some()));
+        store.read_range(&key, &[&key[..], &[0]].concat(), 1).unwrap();
+    }
+    let read_bytes = count_read_bytes() - old_bytes;
+    assert!(read_bytes < 100 * 4 * 4096, "100 lookups and scans have read {read_bytes} bytes");
+}
