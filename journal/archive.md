@@ -43,20 +43,24 @@ fjall's first worker spins while a second one compacts, and its write stalls nev
 
 For a backup of a past height the command executes the blocks, and not the archive, which would need a second state and would be silent for minutes.
 
+The first version of the power-loss case also passed without the archive's syncs: ext4 writes a file that was truncated to zero when it is closed, and no run lasted until a restart point.
+
 ## Measurements
 
 One run each, on 32 cores at a load average of 60 to 105, with the files in memory. No disk was measured.
 
 `measure_history DIRECTORY CHANGES 3000000 KEY_BYTES VALUE_BYTES`, on one thread:
 
-| | 10 million changes of 20 B and 64 B |
-|---|---|
-| Records of the first view, per second | 1,170,000 |
-| Stored changes per second, which bounds a copy | 155,000 |
-| A key's history, up to 1,000 changes: median; p99 | 0.04 ms; 1.2 ms |
-| Changes by height, per second | 2,390,000 |
-| Records of the view, per second | 296,000 |
-| Expired changes per second | 125,000 |
-| Log; index | 100 B per change; 1.5 GiB |
+| | 10 million changes of 20 B and 64 B | 100 million of 7 B and 0 B |
+|---|---|---|
+| Records of the first view, per second | 1,170,000 | 1,480,000 |
+| Stored changes per second, which bounds a copy | 155,000 | 180,000 |
+| A key's history, up to 1,000 changes: median; p99 | 0.04 ms; 1.2 ms | 0.09 ms; 1.3 ms |
+| Changes by height, per second | 2,390,000 | 1,840,000 |
+| Records of the view, per second | 296,000 | 49,000 |
+| Expired changes per second | 125,000 | 162,000 |
+| Log; index | 1.0 GB; 1.5 GiB | 2.0 GiB; 3.2 GiB |
+
+The view passes over each key's retained changes, 33 in the second run. A table of each key's last change would remove that cost, and double the index's writes.
 
 `marketplace` with 4,000 matches whose lifetimes are a tenth, so with the full rate of changes, and with 2,000 reverts during `stop_feed`: no violation, `feed_lag_p99_s` 0.18 and `feed_catch_up_s` 0.71.

@@ -44,8 +44,9 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Only the leader sends its log. One that has lost its disk sends a snapshot to an archive that is behind, although other voters have the entries. If no other archive has those blocks, that is a `gap`.
 - An archive with a hole replaces its whole history, and so does one that finds a corrupt block when it expires. Without a peer, the old files stay in `history.replaced`, which nothing reads.
 - Only reads find corruption in the history and the blocks. Nothing scrubs them.
+- With 33 retained changes for each key, a consumer without a height gets 49,000 records a second, and so misses the sink's 100,000.
 - Blocks are not copied, so an archive that lost its disk has backups only from then on.
-- The simulator checks the changes, but does not run the archiver. No power loss was injected under an archive, and no size beyond the page cache was measured ([measurements](archive.md#measurements)).
+- The simulator checks the changes, but does not run the archiver. No size beyond the page cache was measured ([measurements](archive.md#measurements)).
 
 ## Leads
 

@@ -49,7 +49,7 @@ pub struct LedgerConfig {
     /// For how long an archive keeps changes. The default is 7 days.
     #[serde(default, with = "optional_duration")]
     pub history_retention: Option<Duration>,
-    /// The limit on those changes. Their index by key takes as much again. The default is 1 TiB.
+    /// The limit on those changes. It does not count their index. The default is 1 TiB.
     pub max_history_bytes: Option<u64>,
     /// For how long an archive keeps blocks and snapshots. The default is 6 hours, and 0 keeps none.
     #[serde(default, with = "optional_duration")]
