@@ -4,6 +4,7 @@
 //! the public SDK, and a `meter` thread, which passes the history to the checker and derives the
 //! measurements. Their partial reports merge in the same way within a process and across machines.
 
+mod audience;
 mod audit;
 mod clock;
 mod distributed;

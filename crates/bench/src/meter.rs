@@ -187,6 +187,15 @@ impl<'a> Meter<'a> {
             ObservationKind::InputAcknowledged => {
                 (Metric::Applied, self.measure_latency(scheduled_at, at))
             }
+            ObservationKind::Delivered => {
+                (Metric::UpdateDelivery, self.measure_latency(scheduled_at, at))
+            }
+            ObservationKind::State { delegation, sequence, digest, is_timed } => {
+                let state = self.partial.broadcasts.get_state_mut(delegation, sequence);
+                state.expected_digest = Some(digest);
+                return state.scheduled_at =
+                    state.scheduled_at.or(is_timed.then_some(scheduled_at));
+            }
             ObservationKind::Staleness { age } => (Metric::Staleness, age),
             ObservationKind::Resolved(outcome) => {
                 self.unresolved_tick_count -= u64::from(is_measured);
@@ -277,6 +286,9 @@ impl<'a> Meter<'a> {
         let mut partial = std::mem::take(&mut self.partial);
         partial.violations.merge(std::mem::take(&mut self.checker.violations));
         partial.add_count("verified_reads", std::mem::take(&mut self.checker.verified_read_count));
+        let copy_counts = std::mem::take(&mut self.checker.copy_counts);
+        partial.add_count("checked_copies", copy_counts.checked);
+        partial.add_count("unchecked_copies", copy_counts.unchecked);
         partial.add_count(
             "undetermined_results",
             std::mem::take(&mut self.checker.undetermined_count),

@@ -160,6 +160,11 @@ impl Plan {
         key
     }
 
+    /// Returns the key of the record that names the match of the spectators with `rank`.
+    pub fn format_broadcast_key(&self, rank: u32) -> String {
+        format!("{}b/{rank}", self.key_prefix)
+    }
+
     /// Returns what the keys of `pool` begin with.
     pub fn format_pool_prefix(&self, pool: u32) -> String {
         format!("{}{pool:02}/", self.key_prefix)
@@ -199,6 +204,7 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
     const REPLAY_US: f64 = 4.0;
     const SOCKET_WRITE_US: f64 = 12.0;
     const SOCKET_READ_US: f64 = 6.0;
+    const COPY_US: f64 = 2.0;
     const READ_US: f64 = 15.0;
     const SIGNED_WRITE_US: f64 = 60.0;
     const BUDGET_US_PER_S: f64 = 500_000.0;
@@ -216,6 +222,10 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
             ClientShape::MatchServer | ClientShape::Program => shared_write_us,
             // Each player receives the input and a tick.
             ClientShape::ProgramPlayers => SOCKET_WRITE_US + 10.0 * SOCKET_READ_US,
+            ClientShape::PerPlayer if group.subscribe => {
+                let read_count = if group.update_interval_ms == 0 { 5.0 } else { 1.0 };
+                5.0 * (SOCKET_WRITE_US + TICK_US + read_count * SOCKET_READ_US + 5.0 * COPY_US)
+            }
             ClientShape::PerPlayer => 5.0 * (SOCKET_WRITE_US + TICK_US),
             ClientShape::SingleUpdate => shared_write_us + update_count * TRANSACTION_US,
         };

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use leasehold_checker::Nanos;
 use leasehold_config::Profile;
 use leasehold_protocol::SigningKey;
 
+use crate::audience::{self, WatchBoard};
 use crate::audit::audit_ledger;
 use crate::clock::Clock;
 use crate::feed::run_feed;
@@ -191,7 +192,19 @@ impl Run {
                 create_runtime()?.block_on(supervise_run(self, options.shows_progress))
             });
             let mut threads = Vec::new();
+            for (index, ranks) in audience::divide_spectators(self).into_iter().enumerate() {
+                threads.push(self.spawn_thread(scope, format!("spectators-{index}"), move || {
+                    create_runtime()?.block_on(audience::run_spectators(self, ranks))
+                }));
+            }
             for shard in self.environment.shards.clone() {
+                let board =
+                    (self.plan.scenario.watchers.count > 0).then(Arc::<WatchBoard>::default);
+                threads.extend(board.clone().map(|board| {
+                    self.spawn_thread(scope, format!("watchers-{shard}"), move || {
+                        create_runtime()?.block_on(audience::run_watchers(self, shard, &board))
+                    })
+                }));
                 let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
                 let (meter, pending_work) = (Meter::new(self, shard), self.add_pending_work());
                 threads.push(self.spawn_thread(scope, format!("meter-{shard}"), move || {
@@ -200,7 +213,7 @@ impl Run {
                     Ok(())
                 }));
                 threads.push(self.spawn_thread(scope, format_generator_name(shard), move || {
-                    run_generator(self, shard, sender, pending_work)
+                    run_generator(self, shard, sender, board, pending_work)
                 }));
             }
             let result = self.join_threads(threads);

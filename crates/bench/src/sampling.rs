@@ -19,6 +19,8 @@ pub enum Purpose {
     Choices,
     Visitors,
     FeedSamples,
+    Spectators,
+    Watchers,
 }
 
 pub fn create_generator(seed: u64, purpose: Purpose, index: u64) -> SmallRng {

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::audience::{Audience, CopyCounts, MAX_COPY_DELAY};
 use crate::check::Check;
 use crate::heights::HeightLog;
 use crate::holdings::{Holdings, Position, Source};
@@ -65,12 +66,15 @@ pub struct Checker {
     /// No unchecked request began earlier.
     watermark: Nanos,
     watermark_count: u64,
+    /// How far the watermark stays behind the present. It is 0 until there is an audience.
+    copy_delay: Nanos,
     tick: Tick,
     value: Vec<u8>,
     /// The caller drains these.
     pub observations: Vec<Observation>,
     pub violations: Violations,
     pub verified_read_count: u64,
+    pub copy_counts: CopyCounts,
     /// Results at a sequence whose transactions the history does not determine.
     pub undetermined_count: u64,
     /// Overdue results that a later event explained. Any makes the run invalid.
@@ -94,11 +98,13 @@ impl Checker {
             closed_lineages: VecDeque::new(),
             watermark: 0,
             watermark_count: 0,
+            copy_delay: 0,
             tick: Tick::default(),
             value: Vec::new(),
             observations: Vec::new(),
             violations: Violations::default(),
             verified_read_count: 0,
+            copy_counts: CopyCounts::default(),
             undetermined_count: 0,
             late_explanation_count: 0,
             unjudged_count: 0,
@@ -154,6 +160,15 @@ impl Checker {
             Event::Snapshot { lineage, sequence, values } => {
                 self.start_check(at, Check::Snapshot { lineage, sequence, values });
             }
+            Event::Copied { lineage, copy } => match self.get_audience_mut(lineage) {
+                Some(audience) => audience.add_copy(at, copy),
+                None => self.copy_counts.unchecked += 1,
+            },
+            Event::Broadcast { lineage } => {
+                if let Some(audience) = self.get_audience_mut(lineage) {
+                    audience.is_broadcast = true;
+                }
+            }
             Event::Read(read) => self.handle_read(at, read),
             Event::Written { record, write_id, height, index } => {
                 self.heights.observe_height(height, at);
@@ -181,6 +196,9 @@ impl Checker {
         let mut open: Vec<_> = open.map(|(&id, _)| id).collect();
         open.sort_unstable();
         open.into_iter().for_each(|id| self.close_lineage(at, id));
+        Vec::from_iter(self.lineages.keys().copied())
+            .into_iter()
+            .for_each(|id| self.end_audience(id));
         for (at, check) in std::mem::take(&mut self.deferred_checks) {
             self.attempt_check(at, check, Attempt::Final);
         }
@@ -201,6 +219,35 @@ impl Checker {
         for lineage in self.lineages.values_mut().filter(|lineage| lineage.log.has_program()) {
             self.unjudged_count += u64::from(lineage.has_unknown_state(&mut self.tick));
         }
+    }
+
+    fn get_audience_mut(&mut self, id: LineageId) -> Option<&mut Audience> {
+        self.copy_delay = MAX_COPY_DELAY;
+        Some(self.lineages.get_mut(&id)?.audience.get_or_insert_default())
+    }
+
+    /// Checks the copies whose sequences were seen to be committed before `time`.
+    fn check_copies(&mut self, id: LineageId, time: Nanos) -> Option<()> {
+        let lineage = self.lineages.get_mut(&id)?;
+        let through = lineage.find_committed_sequence(time)?;
+        let mut audience = lineage.audience.take()?;
+        let observe = |scheduled_at, at, kind| {
+            self.observations.push(Observation { lineage: id, scheduled_at, at, kind });
+        };
+        let buffers = (&mut self.tick, &mut self.copy_counts);
+        for (at, copy) in audience.check_copies(lineage, through, buffers, observe) {
+            let message = format!("lineage {id} at {at} ns: {copy:?} differs from the model");
+            self.violations.add(ViolationKind::WrongCopy, message);
+        }
+        lineage.audience = Some(audience);
+        Some(())
+    }
+
+    fn end_audience(&mut self, id: LineageId) {
+        self.check_copies(id, Nanos::MAX);
+        let audience = self.lineages.get_mut(&id).and_then(|lineage| lineage.audience.take());
+        self.copy_counts.unchecked +=
+            audience.map_or(0, |audience| audience.count_pending_copies());
     }
 
     fn insert_holding(&mut self, record: RecordId, position: Position, source: Source, at: Nanos) {
@@ -559,17 +606,24 @@ impl Checker {
             // These hold the watermark where it was, because their start is not known.
             _ => self.watermark.min(*at),
         });
+        let oldest_request_at = oldest_request_at.min(at.saturating_sub(self.copy_delay));
         self.watermark = starts.fold(oldest_request_at, Nanos::min).max(self.watermark);
         self.watermark_count += 1;
+        let slice = self.watermark_count % PRUNE_SLICE_COUNT;
+        if self.copy_delay > 0 {
+            let ids = self.lineages.keys().copied().filter(|id| id % PRUNE_SLICE_COUNT == slice);
+            for id in Vec::from_iter(ids) {
+                self.check_copies(id, self.watermark);
+            }
+        }
         for (id, lineage) in &mut self.lineages {
-            if id % PRUNE_SLICE_COUNT == self.watermark_count % PRUNE_SLICE_COUNT
-                && !is_pinned(&self.pinned_records, lineage)
-            {
+            if id % PRUNE_SLICE_COUNT == slice && !is_pinned(&self.pinned_records, lineage) {
                 lineage.prune_history(self.watermark, &mut self.tick);
             }
         }
         while let Some((_, id)) = self.closed_lineages.pop_front_if(|(at, _)| *at < self.watermark)
         {
+            self.end_audience(id);
             self.forget_lineage(id);
         }
     }

@@ -82,6 +82,14 @@ pub enum Event {
         sequence: u64,
         values: Box<Values>,
     },
+    Copied {
+        lineage: LineageId,
+        copy: HeldCopy,
+    },
+    /// The lineage has spectators, whose copies are compared with its `ObservationKind::State`s.
+    Broadcast {
+        lineage: LineageId,
+    },
     Read(Box<Read>),
     Written {
         record: RecordId,
@@ -128,6 +136,17 @@ pub struct Transactions {
     pub lineage: LineageId,
     pub writer: u8,
     pub numbers: Range<u64>,
+}
+
+/// The records that a subscribed player or a watcher has computed from a snapshot and its deltas.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeldCopy {
+    pub delegation: u64,
+    pub sequence: u64,
+    /// From `compute_digest`.
+    pub digest: u64,
+    /// `None` for a watcher.
+    pub player: Option<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,6 +255,11 @@ pub enum ObservationKind {
     Resolved(TickOutcome),
     /// The age of the oldest acknowledged tick that a read lacks, or 0.
     Staleness { age: Nanos },
+    /// The last subscribed player got a committed transaction at `at`, which is `Nanos::MAX` if
+    /// one never did.
+    Delivered,
+    /// A committed state of a broadcast lineage. `scheduled_at` is valid if `is_timed`.
+    State { delegation: u64, sequence: u64, digest: u64, is_timed: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,6 +4,7 @@
 //! Leasehold dependency is the benchmark's game, which it runs natively.
 //! It recomputes every value from the seed ([`Contents`]) and the client history ([`Event`]).
 
+mod audience;
 mod blocks;
 mod check;
 mod checker;
@@ -20,6 +21,7 @@ mod trace;
 mod transactions;
 mod violation;
 
+pub use audience::{CopyCounts, compute_digest};
 pub use blocks::*;
 pub use checker::*;
 pub use contents::*;

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use crate::audience::{Audience, compute_digest};
 use crate::program::States;
 use crate::transactions::{Notice, TickObserver, TransactionLog};
 use crate::violation::CheckFailure;
@@ -36,6 +37,10 @@ impl Span {
         Self { number, start_height, end: None, latest_acknowledged: 0, acknowledged_sequence: 0 }
     }
 
+    fn has_lost(&self, sequence: u64) -> bool {
+        self.end.is_some_and(|end| !end.is_recovered && end.sequence < sequence)
+    }
+
     fn check_acks(&self) -> Result<(), (ViolationKind, String)> {
         match self.end {
             Some(end) if self.latest_acknowledged > end.observed_at => Err((
@@ -67,6 +72,7 @@ pub(crate) struct Lineage {
     /// Ascending, and never empty.
     checkpoints: Vec<Checkpoint>,
     pub is_closed: bool,
+    pub audience: Option<Box<Audience>>,
 }
 
 impl Lineage {
@@ -83,6 +89,7 @@ impl Lineage {
                 is_adopted: false,
             }],
             is_closed: false,
+            audience: None,
         }
     }
 
@@ -334,6 +341,49 @@ impl Lineage {
             self.compute_states(sequence, tick, &mut States::new()),
             Err(CheckFailure::TooManyStates)
         )
+    }
+
+    /// Returns the latest sequence that was seen to be committed before `time`.
+    pub fn find_committed_sequence(&self, time: Nanos) -> Option<u64> {
+        let is_earlier = |checkpoint: &&Checkpoint| checkpoint.observed_at < time;
+        self.checkpoints.iter().rfind(is_earlier).map(|checkpoint| checkpoint.sequence)
+    }
+
+    pub fn is_rolled_back(&self, delegation: u64, sequence: u64) -> bool {
+        self.spans.iter().any(|span| span.number == delegation && span.has_lost(sequence))
+    }
+
+    /// Returns the delegations whose subscribers may have seen the committed state at `sequence`.
+    pub fn list_delegations_with(&self, sequence: u64) -> impl Iterator<Item = u64> {
+        let first_sequences = self.spans.iter().filter_map(|span| Some(span.end?.sequence));
+        (self.spans.iter().zip([0].into_iter().chain(first_sequences)))
+            .filter(move |&(span, first)| first <= sequence && !span.has_lost(sequence))
+            .map(|(span, _)| span.number)
+    }
+
+    /// Returns a first sequence, which is at most `from` if that state is retained, and the digest
+    /// of each state from there to `through`. A digest is `None` unless there is one such state.
+    pub fn compute_digests(
+        &self,
+        from: u64,
+        through: u64,
+        tick: &mut Tick,
+    ) -> (u64, Vec<Option<u64>>) {
+        let known = || self.checkpoints.iter().filter(|checkpoint| !checkpoint.states.is_empty());
+        let start = known().rfind(|checkpoint| checkpoint.sequence <= from).or(known().next());
+        let Some(start) = start else { return (0, Vec::new()) };
+        let (mut base, mut base_states) = (start.sequence, start.states.clone());
+        let digests = (start.sequence..=through).map(|sequence| {
+            let mut states = base_states.clone();
+            let is_base = self.log.apply_range(base, sequence, &mut states, tick).ok()?;
+            let [state] = &states[..] else { return None };
+            let digest = compute_digest((0..state.count()).map(|index| state.get(index)));
+            if is_base {
+                (base, base_states) = (sequence, states);
+            }
+            Some(digest)
+        });
+        (start.sequence, digests.collect())
     }
 
     /// Forgets the checkpoints that no read which began at or after `watermark` may return.

@@ -1,5 +1,7 @@
 //! Each test makes one error in an otherwise correct history, and expects that violation alone.
 
+mod audience;
+
 use std::ops::Range;
 
 use leasehold_skirmish::rules;

@@ -416,6 +416,23 @@ impl TransactionLog {
         CheckFailure::Mismatch(format!("the client knows no {sequence} applied transactions"))
     }
 
+    /// Returns the known sequences of ticks in `(base, target]`, ascending, each with its tick's
+    /// scheduled time.
+    pub fn list_scheduled_times(&self, base: u64, target: u64) -> Vec<(u64, Nanos)> {
+        let mut times = Vec::new();
+        for run in self.writers.iter().flat_map(|writer| &writer.runs) {
+            let (Some(sequences), tick) = (run.get_sequences(), self.get_tick(run)) else {
+                continue;
+            };
+            if !run.is_ack_lost && tick.number.is_some() {
+                let sequences = sequences.start.max(base + 1)..sequences.end.min(target + 1);
+                times.extend(sequences.map(|sequence| (sequence, tick.scheduled_at)));
+            }
+        }
+        times.sort_unstable();
+        times
+    }
+
     /// Returns the ack time of the oldest acknowledged tick that the checkpoint lacks, among
     /// those that may still commit.
     pub fn find_oldest_missing_ack(&self, sequence: u64) -> Option<Nanos> {

@@ -33,6 +33,8 @@ pub enum ViolationKind {
     FinalState,
     /// P8: a consumer has missed or repeated a change, or its mirror differs from the ledger.
     WrongFeed,
+    /// P9: the copy of a player, a spectator or a watcher differs from the model.
+    WrongCopy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -128,6 +128,53 @@ fn consumers_mirror_the_ledger_across_a_stop_and_faults_of_archives() {
 }
 
 #[test]
+fn audiences_keep_exact_copies_through_a_failover_and_a_revert() {
+    let text = r#"
+        name = "audiences"
+        seed = 1
+        warmup_s = 10
+        duration_s = 12
+        drain_s = 60
+        cluster = { executor_count = 3 }
+        spectators = { count = 60, match_count = 12, skew = 1.0 }
+        watchers = { count = 40, skew = 0.5 }
+        visitors = { joins_per_s = 2, stay_s = 1 }
+        event = [{ at_s = 2, action = "kill", target = "executor_busiest", duration_s = 3 }]
+        [[match_group]]
+        count = 15
+        lifetime_s = [10, 40]
+        record_count = [5, 20]
+        client = "per_player"
+        subscribe = true
+        update_interval_ms = 100
+        standby = true
+        private_fraction = 0.3
+        [[match_group]]
+        count = 15
+        lifetime_s = [10, 40]
+        record_count = [5, 20]
+        client = "per_player"
+        subscribe = true
+        live_unit_count = 3
+        [[match_group]]
+        count = 5
+        lifetime_s = [10, 40]
+        client = "program"
+        [expect]
+        max_violations = 0
+        min_player_bytes_per_s = 100
+        min_spectator_bytes_per_s = 100
+        min_watcher_bytes_per_s = 20
+        min_spectator_pause_s = 0.1
+    "#;
+    let details = &run_scenario(text)["details"];
+    assert!(get_number(&details["counters"]["checked_copies"]) > 50_000.0, "{details}");
+    for metric in ["update_delivery", "spectator_delivery"] {
+        assert!(get_number(&details["percentiles"][metric]["count"]) > 1000.0, "{details}");
+    }
+}
+
+#[test]
 fn resume_time_does_not_wait_for_the_next_tick() {
     // Nearly every next tick is after the run, which would make `resume_s` infinite or unmeasured.
     let text = r#"
@@ -430,6 +477,44 @@ fn shards_probe_the_records_of_an_executor_that_is_cut_from_the_ledger() {
     run_shards_with_fault("partition", |cluster, node| cluster.isolate_from_ledger(node).unwrap());
 }
 
+#[test]
+fn spectators_observe_the_match_of_another_shard() {
+    let text = r#"
+        name = "final"
+        seed = 1
+        warmup_s = 6
+        duration_s = 3
+        drain_s = 3
+        match_group = [{ count = 4, lifetime_s = [1800, 1800] }]
+        spectators = { count = 20, match_count = 1 }
+        expect = { max_violations = 0 }
+    "#;
+    let temporary = tempfile::tempdir().unwrap();
+    let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
+    fs::write(&scenario, text).unwrap();
+    let _cluster = Cluster::start(ClusterOptions::new(BINARY, directory.join("cluster"))).unwrap();
+    let shards = spawn_shards(directory, &scenario);
+    assert!(shards.into_iter().all(|mut shard| shard.wait().unwrap().success()));
+    assert!(run_command(directory, "bench-merge", &scenario, "--report report.json 0.json 1.json"));
+    let deliveries = &read_report(directory)["details"]["percentiles"]["spectator_delivery"];
+    assert_eq!(deliveries["count"], 20 * 30, "{deliveries}");
+}
+
+fn read_unix_seconds() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+}
+
+/// They start in 5 s, on the cluster in `directory`.
+fn spawn_shards(directory: &Path, scenario: &Path) -> [Child; 2] {
+    let start = read_unix_seconds() + 5.0;
+    [0, 1].map(|index| {
+        let arguments = format!(
+            "--profile cluster/client.toml --shard {index}/2 --start-at {start} --report {index}.json"
+        );
+        spawn_command(directory, "bench", scenario, &arguments)
+    })
+}
+
 fn run_shards_with_fault<T>(action: &str, inject_fault: impl FnOnce(&Cluster, NodeId) -> T) {
     let temporary = tempfile::tempdir().unwrap();
     let (directory, scenario) = (temporary.path(), temporary.path().join("scenario.toml"));
@@ -438,14 +523,7 @@ fn run_shards_with_fault<T>(action: &str, inject_fault: impl FnOnce(&Cluster, No
     let options =
         ClusterOptions { proxies, ..ClusterOptions::new(BINARY, directory.join("cluster")) };
     let cluster = Cluster::start(options).unwrap();
-    let read_unix_seconds = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-    let start = read_unix_seconds() + 5.0;
-    let shards = [0, 1].map(|index| {
-        let arguments = format!(
-            "--profile cluster/client.toml --shard {index}/2 --start-at {start} --report {index}.json"
-        );
-        spawn_command(directory, "bench", &scenario, &arguments)
-    });
+    let shards = spawn_shards(directory, &scenario);
     thread::sleep(Duration::from_secs(9));
     let fault = format!(
         "[[fault]]\naction = '{action}'\nexecutors = ['executor-1']\nstart_unix_s = {}\nduration_s = 60",

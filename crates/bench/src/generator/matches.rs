@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use leasehold_checker::{Event, LineageId, Nanos, RecordId, TickSource};
-use leasehold_client::Delegation;
+use leasehold_client::{Delegation, State};
 use leasehold_protocol::KeyList;
 use smallvec::SmallVec;
 
 use super::programs::TimerProgress;
 use super::ticks::Units;
 use super::visitors::Departure;
+use crate::audience::WatchedMatch;
 use crate::meter::InterruptionKey;
 
 /// The shard in the upper half, and a counter in the lower.
@@ -109,6 +110,8 @@ pub struct Writer {
     pub open_delegation: u64,
     /// The sequence of the last snapshot or update.
     pub observed_sequence: u64,
+    /// A subscribed player's records, if the checker compares them.
+    pub copy: Option<Box<State>>,
     /// The handle's last event was `Ended`.
     pub has_just_ended: bool,
     /// Its last event was an `UpdatesDropped` that only a lost connection justifies.
@@ -148,6 +151,8 @@ pub struct Session {
     pub early_events: Option<Vec<Event>>,
     pub units: Option<Box<Units>>,
     pub departures: VecDeque<Departure>,
+    /// Its watchers leave when this is dropped.
+    pub watched: Option<Arc<WatchedMatch>>,
 }
 
 impl Session {

@@ -1,5 +1,6 @@
 //! One shard's load. It is open loop: every request has a scheduled time that no answer moves.
 
+mod audiences;
 mod final_state;
 mod interruptions;
 mod interval;
@@ -15,6 +16,7 @@ mod visitors;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::SyncSender;
 use std::task::{Context, Poll};
@@ -30,10 +32,12 @@ use leasehold_protocol::prefetch::prefetch_memory;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashMap;
 
+use crate::audience::WatchBoard;
 use crate::clock::SECOND;
 use crate::meter::Batch;
 use crate::run::{PendingWork, Run};
 use crate::sampling::{Purpose, create_generator};
+use audiences::Audiences;
 use interruptions::FaultTracker;
 use interval::IntervalTimer;
 use matches::{Match, MatchId, parse_tag};
@@ -69,6 +73,7 @@ struct Generator<'a> {
     ticks: TickSchedule,
     traffic: Traffic,
     visitors: Visitors,
+    audiences: Audiences,
     faults: FaultTracker,
     output: Output,
     /// For choices whose order depends on the timing of answers.
@@ -83,10 +88,11 @@ pub fn run_generator<'a>(
     run: &'a Run,
     shard: u32,
     sender: SyncSender<Batch>,
+    watch_board: Option<Arc<WatchBoard>>,
     pending_work: PendingWork<'a>,
 ) -> Result<()> {
     let (timer, runtime) = IntervalTimer::start(shard, run.plan.shard_count)?;
-    runtime.block_on(run_shard(run, shard, timer, sender, pending_work))
+    runtime.block_on(run_shard(run, shard, timer, sender, watch_board, pending_work))
 }
 
 async fn run_shard<'a>(
@@ -94,6 +100,7 @@ async fn run_shard<'a>(
     shard: u32,
     timer: IntervalTimer,
     sender: SyncSender<Batch>,
+    watch_board: Option<Arc<WatchBoard>>,
     pending_work: PendingWork<'a>,
 ) -> Result<()> {
     // Each shard is one match server, with one connection to each executor.
@@ -112,6 +119,7 @@ async fn run_shard<'a>(
         ticks: TickSchedule::default(),
         traffic: Traffic::new(run, shard, &client),
         visitors: Visitors::new(run, shard),
+        audiences: Audiences::new(run, shard, options, watch_board)?,
         faults: FaultTracker::default(),
         output: Output::new(sender),
         random: create_generator(run.plan.scenario.seed, Purpose::Choices, shard.into()),
@@ -141,7 +149,9 @@ impl<'a> Generator<'a> {
         // Each turn serves all three sources and then yields, so that none can starve another. They
         // become ready only while the runtime polls its sockets, so each loop ends.
         let take_turn = |context: &mut Context| {
-            while self.stream.poll_events(context, &mut events).is_ready() {
+            while self.stream.poll_events(context, &mut events).is_ready()
+                || self.audiences.poll_player_events(context, &mut events)
+            {
                 self.now = self.run.clock.read();
                 while !events.is_empty() {
                     let count = events.len().min(PREFETCH_MATCH_COUNT);
@@ -200,6 +210,7 @@ impl<'a> Generator<'a> {
         let oldest_due = self.ticks.get_next_time().filter(|_| !self.is_stopping);
         let oldest_request_at =
             self.traffic.get_oldest_time().min(oldest_due.unwrap_or(self.now)).min(self.now);
+        self.update_audiences();
         self.record_event(Event::Watermark { oldest_request_at });
         self.output.send_statistics(self.now);
         self.continue_silent_matches();

@@ -75,7 +75,9 @@ impl Generator<'_> {
         let Some(game) = self.matches.get_mut(&id) else { return };
         let Some(session) = &mut game.session else { return };
         let observed = &mut session.writers[writer_index].observed_sequence;
-        if update.sequence != std::mem::replace(observed, update.sequence.0) + 1 {
+        // An addition of keys has the sequence of the preceding transaction.
+        let step = u64::from(update.addition.is_none());
+        if update.sequence != std::mem::replace(observed, update.sequence.0) + step {
             self.output.statistics.add_failure("a subscriber's updates skipped a sequence");
         }
         let Some(tick) = update.tick else { return };

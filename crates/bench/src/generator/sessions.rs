@@ -5,9 +5,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use leasehold_checker::{ClientShape, Event, Grant, LineageId, RecordId, Transactions, Values};
+use leasehold_checker::{Event, Grant, LineageId, RecordId, Transactions, Values};
 use leasehold_client::{
-    self as client, Client, Delegation, Error, HandleBuilder, KeySet, Rule, State, TokenOptions,
+    self as client, Client, Delegation, Error, KeySet, Rule, State, TokenOptions,
 };
 use leasehold_protocol::limits::MAX_LEASE_TTL_BLOCKS;
 use leasehold_protocol::{
@@ -15,6 +15,7 @@ use leasehold_protocol::{
 };
 
 use super::Generator;
+use super::audiences::configure_connection;
 use super::matches::{Match, MatchId, Session, Writer, parse_tag, to_tag};
 use super::ticks::Units;
 use crate::clock::to_seconds;
@@ -37,15 +38,7 @@ fn copy_original_values(state: &State) -> Values {
 static PROGRAM_HASH: LazyLock<ProgramHash> =
     LazyLock::new(|| ProgramHash::compute(leasehold_skirmish::MODULE));
 
-fn configure_connection<T>(builder: HandleBuilder<T>, shape: ClientShape) -> HandleBuilder<T> {
-    match shape {
-        ClientShape::PerPlayer => builder.dedicated_connection(),
-        ClientShape::ProgramPlayers => builder.dedicated_connection().subscribe(),
-        _ => builder,
-    }
-}
-
-impl Generator<'_> {
+impl<'a> Generator<'a> {
     /// Starts a new lineage. With `overlap`, the request also names that record.
     pub(super) fn request_delegation(&mut self, id: MatchId, overlap: Option<ForeignRecord>) {
         let Some((group, record_count)) = self.matches.get(&id).map(|g| (g.group, g.record_count))
@@ -94,6 +87,7 @@ impl Generator<'_> {
             early_events: Some(Vec::new()),
             units,
             departures: VecDeque::new(),
+            watched: None,
         });
         if let Some(interruption) = &game.interruption {
             let entry =
@@ -109,12 +103,13 @@ impl Generator<'_> {
         &mut self,
         id: MatchId,
         lineage: LineageId,
-    ) -> impl Future<Output = Result<Handles, Error>> + use<> {
+    ) -> impl Future<Output = Result<Handles, Error>> + use<'a> {
         let placement = self.choose_placement(self.matches[&id].executor);
         let resume_placement = self.choose_placement(None);
         let (plan, game) = (&self.run.plan, &self.matches[&id]);
         let group = &plan.scenario.match_groups[game.group as usize];
-        let owner = self.client.with_key(
+        let (client, stream) = self.select_client(group);
+        let owner = client.with_key(
             self.run.environment.signers.get_owner(game.group, id + u64::from(self.shard)).clone(),
         );
         let duration = Duration::from_nanos(game.end_at.saturating_sub(self.now)) + DURATION_MARGIN;
@@ -133,7 +128,7 @@ impl Generator<'_> {
             .replay(group.replay)
             .standby(group.standby)
             .reassign(group.reassign)
-            .events(&self.stream, to_tag(lineage, 0));
+            .events(&stream, to_tag(lineage, 0));
         if let Some(units) = game.session.as_ref().and_then(|session| session.units.as_ref()) {
             builder = builder.prefix(&units.prefix);
         }
@@ -148,8 +143,8 @@ impl Generator<'_> {
             builder = builder.program(*PROGRAM_HASH, Some(period));
         }
         let shape = group.client;
-        let builder = configure_connection(builder, shape);
-        let (writer_count, stream) = (group.client.get_writer_count(), self.stream.clone());
+        let builder = configure_connection(builder, group);
+        let writer_count = group.client.get_writer_count();
         // A scenario chooses the players' rate, so their tokens must not limit it.
         let all = || KeySet::from_prefix("");
         let rules = match (&group.trace, group.transfers_per_tick) {
@@ -170,7 +165,7 @@ impl Generator<'_> {
             let handle = builder.await?;
             let join = async |client: &Client, slot: usize| {
                 let builder = client.join(handle.issue_token(slot as u8, &options)?);
-                configure_connection(builder, shape).events(&stream, to_tag(lineage, slot)).await
+                configure_connection(builder, group).events(&stream, to_tag(lineage, slot)).await
             };
             let players = join_all((1..writer_count).map(|slot| join(&owner, slot))).await;
             Ok((handle, players))
@@ -286,6 +281,8 @@ impl Generator<'_> {
         else {
             return;
         };
+        let copy = (self.run.plan.scenario.match_groups[game.group as usize].subscribe)
+            .then(|| session.update_copy(writer_index, &event, &mut self.output.statistics));
         let writer = &mut session.writers[writer_index];
         // The SDK numbers transactions from 1, and the history from 0.
         let to_transactions = |first: u64, last: u64| Transactions {
@@ -424,6 +421,9 @@ impl Generator<'_> {
             }
             _ => {}
         }
+        if let Some(copy) = copy.flatten() {
+            self.record_session_event(id, Event::Copied { lineage, copy });
+        }
         if is_ending {
             self.finish_if_ready(id);
         }
@@ -527,6 +527,8 @@ impl Generator<'_> {
                 )
             });
             self.traffic.add_readable(id, session, owner, &mut self.random);
+            let owner = (game.group, id + u64::from(self.shard));
+            self.audiences.offer_to_watchers(session, owner, &mut self.random);
         }
         let (records, values) = (session.records.to_vec(), copy_original_values(state));
         if self.run.plan.scenario.match_groups[game.group as usize].transfers_per_tick > 0 {

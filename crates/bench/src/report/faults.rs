@@ -100,6 +100,14 @@ impl<'a> Exclusions<'a> {
             .any(|outage| outage.start <= range.end && range.start < outage.end)
     }
 
+    /// Returns whether a fault of an executor explains why a spectator has got nothing since `time`.
+    pub fn explains_silence(&self, time: Nanos) -> bool {
+        self.0.iter().any(|fault| {
+            !fault.executors.is_empty()
+                && (fault.start.saturating_sub(ATTRIBUTION_TOLERANCE)..=fault.end).contains(&time)
+        })
+    }
+
     /// Returns the part of `range` in which fewer than three voters were connected and recovered.
     pub fn measure_quorum_loss(&self, range: Range<Nanos>) -> Nanos {
         const STEP: Nanos = SECOND / 20;

@@ -32,9 +32,14 @@ impl Default for Histogram {
 impl Histogram {
     #[inline]
     pub fn record(&mut self, value: Nanos) {
+        self.record_many(value, 1);
+    }
+
+    #[inline]
+    pub fn record_many(&mut self, value: Nanos, count: u64) {
         match value {
-            Nanos::MAX => self.infinite_count += 1,
-            _ => self.finite.record(value.div_ceil(UNIT)).expect("the histogram resizes"),
+            Nanos::MAX => self.infinite_count += count,
+            _ => self.finite.record_n(value.div_ceil(UNIT), count).expect("the histogram resizes"),
         }
         self.maximum = self.maximum.max(value);
     }

@@ -1,5 +1,6 @@
 //! Turns a merged partial report and the run's faults into the final report.
 
+mod broadcasts;
 mod details;
 mod faults;
 mod histogram;
@@ -13,6 +14,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+pub use broadcasts::Broadcasts;
 pub use faults::{Fault, load_faults};
 pub use histogram::Histogram;
 pub use partial::*;
@@ -25,7 +27,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 34] = [
+pub const MEASURED_NAMES: [&str; 40] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -40,6 +42,12 @@ pub const MEASURED_NAMES: [&str; 34] = [
     "join_p99_s",
     "leave_p99_s",
     "tick_delivery_p99_ms",
+    "update_delivery_p99_ms",
+    "player_bytes_per_s",
+    "spectator_delivery_p99_ms",
+    "spectator_pause_s",
+    "spectator_bytes_per_s",
+    "watcher_bytes_per_s",
     "feed_lag_p99_s",
     "feed_catch_up_s",
     "writable_s",
@@ -100,6 +108,12 @@ pub struct Report {
 impl Report {
     pub fn new(scenario: &Scenario, mut partial: Partial, faults: &[Fault]) -> Self {
         let (timeline, exclusions) = (Timeline::new(scenario), Exclusions(faults));
+        std::mem::take(&mut partial.broadcasts).evaluate(&timeline, &exclusions, &mut partial);
+        let (checked_count, unchecked_count) =
+            (partial.get_count("checked_copies"), partial.get_count("unchecked_copies"));
+        if unchecked_count > checked_count {
+            partial.invalidate("most copies remained unchecked (see the counter unchecked_copies)");
+        }
         let totals = Totals::compute(&timeline, &mut partial, &exclusions);
         let measured = compute_measured(scenario, &partial, &totals);
         let delay = measured["scheduling_delay_p99_ms"].unwrap_or(Figure(0.0));
@@ -150,6 +164,12 @@ fn compute_measured(
         f64::from(scenario.cluster.writes_per_s) * f64::from(scenario.cluster.max_write_bytes);
     let ledger = partial.ledger.as_ref();
     let has_visitors = scenario.visitors.joins_per_s > 0.0;
+    let has_spectators = scenario.spectators.count > 0;
+    let has_checked_players = scenario.match_groups.iter().any(|group| group.subscribe);
+    let compute_download = |receiver| {
+        let download = partial.downloads.get(&receiver).filter(|sum| sum.receiver_s > 0.0)?;
+        Some(download.byte_count as f64 / download.receiver_s)
+    };
     let values: [Option<f64>; MEASURED_NAMES.len()] = [
         Some(partial.violations.count() as f64),
         Some(totals.healthy_reverts as f64),
@@ -165,6 +185,12 @@ fn compute_measured(
         has_visitors.then(|| get_quantile(Metric::Join, 0.99)),
         has_visitors.then(|| get_quantile(Metric::Leave, 0.99)),
         Some(1e3 * get_quantile(Metric::TickDelivery, 0.99)),
+        has_checked_players.then(|| 1e3 * get_quantile(Metric::UpdateDelivery, 0.99)),
+        compute_download(Receiver::Player),
+        has_spectators.then(|| 1e3 * get_quantile(Metric::SpectatorDelivery, 0.99)),
+        has_spectators.then(|| to_seconds(partial.longest_spectator_pause)),
+        compute_download(Receiver::Spectator),
+        compute_download(Receiver::Watcher),
         totals
             .samples
             .0

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use leasehold_checker::{Nanos, Violations};
 use serde::{Deserialize, Serialize};
 
-use super::Histogram;
+use super::{Broadcasts, Histogram};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +31,10 @@ pub enum Metric {
     FeedLag,
     /// From the end of a `stop_feed` until a consumer was current.
     FeedCatchUp,
+    /// From a transaction's scheduled time until the last player of its match had it.
+    UpdateDelivery,
+    /// The same for each spectator.
+    SpectatorDelivery,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,6 +62,22 @@ impl Samples {
     pub fn get_maximum(&self, metric: Metric) -> Nanos {
         self.0.get(&metric).map_or(0, |histogram| histogram.maximum)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Receiver {
+    Player,
+    Spectator,
+    Watcher,
+}
+
+/// What all receivers of one kind got in the measured window.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Download {
+    pub byte_count: u64,
+    /// The sum of the times for which each had a match.
+    pub receiver_s: f64,
 }
 
 /// One step of the time series.
@@ -187,6 +207,13 @@ pub struct Partial {
     pub processes: Vec<ProcessUsage>,
     /// The CPU seconds that all executors together had used, by time.
     pub executor_cpu: Vec<(Nanos, f64)>,
+    /// Partial reports of version 3 lack this field and the later ones.
+    #[serde(default)]
+    pub downloads: BTreeMap<Receiver, Download>,
+    #[serde(default)]
+    pub broadcasts: Broadcasts,
+    #[serde(default)]
+    pub longest_spectator_pause: Nanos,
 }
 
 /// Messages name keys and numbers, so their variety is unbounded.
@@ -216,6 +243,12 @@ impl Partial {
 
     pub fn invalidate(&mut self, reason: impl Into<String>) {
         add_message(&mut self.invalid_reasons, reason.into(), 1);
+    }
+
+    pub fn add_download(&mut self, receiver: Receiver, download: Download) {
+        let total = self.downloads.entry(receiver).or_default();
+        total.byte_count += download.byte_count;
+        total.receiver_s += download.receiver_s;
     }
 
     pub fn get_bucket_mut(&mut self, index: u32) -> &mut Bucket {
@@ -255,5 +288,9 @@ impl Partial {
         self.ledger_memory_bytes = self.ledger_memory_bytes.max(other.ledger_memory_bytes);
         self.processes.extend(other.processes);
         self.executor_cpu.extend(other.executor_cpu);
+        other.downloads.into_iter().for_each(|(receiver, sum)| self.add_download(receiver, sum));
+        self.broadcasts.merge(other.broadcasts);
+        self.longest_spectator_pause =
+            self.longest_spectator_pause.max(other.longest_spectator_pause);
     }
 }

@@ -206,3 +206,59 @@ fn a_random_schedule_is_seeded_and_uses_every_action_and_target() {
     };
     assert_eq!(sequences.iter().map(count_kinds).collect::<Vec<_>>(), [25, 14]);
 }
+
+/// One tick is scheduled at 10 s. The shard of its spectators is merged from JSON.
+fn report_broadcast(receive: impl FnOnce(&mut Broadcasts), faults: &[Fault]) -> Report {
+    let (mut owner, mut spectators) = (Partial::default(), Partial::default());
+    let state = owner.broadcasts.get_state_mut(1, 5);
+    (state.expected_digest, state.scheduled_at) = (Some(7), Some(10 * SECOND));
+    receive(&mut spectators.broadcasts);
+    owner.merge(serde_json::from_str(&serde_json::to_string(&spectators).unwrap()).unwrap());
+    let scenario = load_scenario("match_group = [{ count = 1 }]\nspectators = { count = 2 }");
+    Report::new(&scenario.unwrap(), owner, faults)
+}
+
+#[test]
+fn compares_the_copies_of_spectators_with_the_states_of_another_shard() {
+    for (digest, expected_count) in [(7, 0.0), (8, 1.0)] {
+        let report = report_broadcast(|all| all.get_state_mut(1, 5).add_copy(digest), &[]);
+        assert_eq!(
+            (report.measured["violations"].unwrap().0, report.valid),
+            (expected_count, true)
+        );
+    }
+    assert!(!report_broadcast(|all| all.get_state_mut(1, 6).add_copy(7), &[]).valid);
+}
+
+#[test]
+fn excludes_a_late_delivery_only_if_its_silence_began_with_a_fault() {
+    let receive = |broadcasts: &mut Broadcasts| {
+        let state = broadcasts.get_state_mut(1, 5);
+        state.add_arrival(10 * SECOND + 20 * MILLISECOND, None);
+        state.add_arrival(12 * SECOND, Some(10 * SECOND));
+    };
+    let get_delivery = |report: Report| report.measured["spectator_delivery_p99_ms"].unwrap().0;
+    for (start_s, expected_ms) in [(10.0, 20.0), (11.5, 2000.0), (3.0, 2000.0)] {
+        let faults = [create_fault(Action::Kill, start_s, 5.0)];
+        assert_eq!(get_delivery(report_broadcast(receive, &faults)), expected_ms);
+    }
+    let stall = |broadcasts: &mut Broadcasts| broadcasts.add_last_copy(1, 4);
+    assert_eq!(get_delivery(report_broadcast(stall, &[])), f64::INFINITY);
+}
+
+#[test]
+fn refuses_an_audience_that_cannot_be_run() {
+    for (extra, key) in [
+        ("match_group = [{ count = 1, subscribe = true }]", "subscribe"),
+        ("match_group = [{ count = 1, update_interval_ms = 100 }]", "update_interval_ms"),
+        ("match_group = [{ count = 1 }]\nspectators = { count = 1, delay_s = 5 }", "delay_s"),
+        (
+            "match_group = [{ count = 1 }]\nspectators = { count = 1, match_count = 2 }",
+            "match_count",
+        ),
+        ("watchers = { count = 1 }", "watchers.count"),
+    ] {
+        let error = load_scenario(extra).unwrap_err();
+        assert!(error.contains(key), "{error}");
+    }
+}

@@ -36,6 +36,10 @@ pub struct Scenario {
     pub visitors: VisitorSettings,
     #[serde(default)]
     pub feed: FeedSettings,
+    #[serde(default)]
+    pub spectators: SpectatorSettings,
+    #[serde(default)]
+    pub watchers: WatcherSettings,
     #[serde(default, rename = "event")]
     pub events: Vec<ScenarioEvent>,
     pub random_faults: Option<RandomFaults>,
@@ -106,6 +110,8 @@ pub struct MatchGroup {
     pub weight: u8,
     pub owner_count: u32,
     pub client: ClientShape,
+    pub subscribe: bool,
+    pub update_interval_ms: u16,
     pub overlap_fraction: f64,
     pub replay: bool,
     pub standby: bool,
@@ -147,6 +153,8 @@ impl Default for MatchGroup {
             weight: 1,
             owner_count: 1,
             client: ClientShape::MatchServer,
+            subscribe: false,
+            update_interval_ms: 0,
             overlap_fraction: 0.0,
             replay: false,
             standby: false,
@@ -204,6 +212,10 @@ impl MatchGroup {
         if self.client.has_program() { INPUTS_PER_S } else { self.ticks_per_s }
     }
 
+    pub fn has_subscribed_players(&self) -> bool {
+        self.subscribe || self.client == ClientShape::ProgramPlayers
+    }
+
     /// Returns the rate that sustains `count` live matches.
     pub fn get_arrivals_per_s(&self) -> f64 {
         f64::from(self.count) * 2.0 / (self.lifetime_s[0] + self.lifetime_s[1])
@@ -253,6 +265,28 @@ impl Default for VisitorSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct FeedSettings {
     pub consumer_count: u32,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SpectatorSettings {
+    pub count: u32,
+    pub match_count: u32,
+    pub skew: f64,
+    pub delay_s: f64,
+}
+
+impl Default for SpectatorSettings {
+    fn default() -> Self {
+        Self { count: 0, match_count: 1, skew: 0.0, delay_s: 0.0 }
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WatcherSettings {
+    pub count: u32,
+    pub skew: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]

@@ -100,10 +100,31 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
     for (index, group) in scenario.match_groups.iter().enumerate() {
         validate_group(scenario, group, &Table(format!("match_group[{index}].")))?;
     }
+    validate_audience(scenario, &root)?;
     for (index, event) in scenario.events.iter().enumerate() {
         validate_event(scenario, event, &Table(format!("event[{index}].")))?;
     }
     scenario.expect.iter().try_for_each(|(key, &limit)| validate_expectation(key, limit))
+}
+
+fn validate_audience(scenario: &Scenario, root: &Table) -> Result<(), InvalidKey> {
+    let Scenario { spectators, watchers, match_groups, .. } = scenario;
+    root.check_value("spectators.count", spectators.count, 0..=MAX_COUNT)?;
+    root.check_value("spectators.match_count", spectators.match_count, 1..=MAX_RECORDS as u32)?;
+    root.check_value("spectators.skew", spectators.skew, SKEW)?;
+    root.check_value("watchers.count", watchers.count, 0..=MAX_COUNT)?;
+    root.check_value("watchers.skew", watchers.skew, SKEW)?;
+    let ticking_groups = match_groups.iter().filter(|group| group.ticks_per_s > 0.0);
+    let ticking_count: u32 = ticking_groups.map(|group| group.count).sum();
+    if spectators.delay_s != 0.0 {
+        root.refuse("spectators.delay_s", "this release has no delayed tokens")
+    } else if spectators.count > 0 && ticking_count < spectators.match_count {
+        root.refuse("spectators.match_count", format!("only {ticking_count} matches tick"))
+    } else if watchers.count > 0 && match_groups.iter().all(|group| group.count == 0) {
+        root.refuse("watchers.count", "a watcher needs a match_group with a count above 0")
+    } else {
+        Ok(())
+    }
 }
 
 fn validate_group(
@@ -132,6 +153,12 @@ fn validate_group(
     table.check_value("live_unit_count", group.live_unit_count, 0..=MAX_RECORDS as u32)?;
     if group.live_unit_count > 0 && group.client == ClientShape::SingleUpdate {
         return table.refuse("live_unit_count", "units need a client other than \"single_update\"");
+    }
+    if group.subscribe && group.client != ClientShape::PerPlayer {
+        return table.refuse("subscribe", "it needs client = \"per_player\"");
+    }
+    if group.update_interval_ms > 0 && !group.has_subscribed_players() {
+        return table.refuse("update_interval_ms", "the group has no subscribed players");
     }
     if group.replay && (group.client.has_players() || group.client.has_program()) {
         return table

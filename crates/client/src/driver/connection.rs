@@ -103,7 +103,7 @@ impl Connection {
                 if input.filled().is_empty() {
                     return Poll::Ready(io::Error::other("the peer closed the connection"));
                 }
-                driver.update_core(|core, now| core.handle_input(now, self.id, input.filled()));
+                driver.update(|shared, now| shared.handle_input(now, self.id, input.filled()));
             }
             context.waker().wake_by_ref();
             Poll::Pending

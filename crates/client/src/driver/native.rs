@@ -33,6 +33,15 @@ impl Client {
         let key = profile.load_key().map_err(to_configuration_error)?;
         Ok(Self::from_driver(start_driver(profile, options)?, key, options.request))
     }
+
+    /// Returns the bytes that all connections of this client and its clones have received, without
+    /// TCP and TLS headers.
+    pub fn count_received_bytes(&self) -> u64 {
+        match &self.driver.lock().platform {
+            Platform::Native(sockets) => sockets.received_bytes,
+            Platform::Hosted(_) => 0,
+        }
+    }
 }
 
 /// The standard library's clock, which every system has. No promise depends on a client's clock.
@@ -66,7 +75,8 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
     ledger_addresses.extend_from_slice(&profile.archives);
     let driver = Arc::new_cyclic(|driver| {
         let (driver, runtime, tasks) = (driver.clone(), runtime.clone(), SecondaryMap::new());
-        let sockets = Sockets { driver, runtime, connector, ledger_addresses, tasks };
+        let sockets =
+            Sockets { driver, runtime, connector, ledger_addresses, tasks, received_bytes: 0 };
         Driver::new(config, Platform::Native(sockets), read_clock())
     });
     runtime.spawn(run_timer(Arc::downgrade(&driver)));
@@ -86,6 +96,7 @@ pub(super) struct Sockets {
     connector: Connector,
     ledger_addresses: Vec<String>,
     tasks: SecondaryMap<ConnectionId, ConnectionTask>,
+    received_bytes: u64,
 }
 
 struct ConnectionTask {
@@ -131,6 +142,13 @@ impl Sockets {
 }
 
 impl Shared {
+    pub(super) fn handle_input(&mut self, now: Time, id: ConnectionId, input: &[u8]) {
+        if let Platform::Native(sockets) = &mut self.platform {
+            sockets.received_bytes += input.len() as u64;
+        }
+        self.core.handle_input(now, id, input);
+    }
+
     /// Wakes `waker` when the connection has output.
     pub(super) fn wait_for_output(&mut self, id: ConnectionId, waker: &Waker) {
         if let Platform::Native(sockets) = &mut self.platform
