@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use leasehold_net::{Connector, Listener, ListenerLimits, TlsFiles};
+use leasehold_net::{ConnectionLimiter, Connector, Listener, ListenerLimits, TlsFiles};
 use leasehold_protocol::limits::{FIRST_ARCHIVE_INDEX, VOTER_COUNT};
 use leasehold_protocol::{ChainId, NodeIndex};
 use serde::{Deserialize, Serialize};
@@ -156,12 +156,12 @@ impl LedgerConfig {
     }
 
     /// The `bind` functions must be called inside a tokio runtime.
-    pub fn bind_client_listener(&self) -> io::Result<Listener> {
-        self.bind_public_listener(self.client_listen)
+    pub fn bind_client_listener(&self, limiter: ConnectionLimiter) -> io::Result<Listener> {
+        self.bind_public_listener(self.client_listen, limiter)
     }
 
-    pub fn bind_http_listener(&self) -> io::Result<Listener> {
-        self.bind_public_listener(self.http_listen)
+    pub fn bind_http_listener(&self, limiter: ConnectionLimiter) -> io::Result<Listener> {
+        self.bind_public_listener(self.http_listen, limiter)
     }
 
     /// Connects to `peers` and to `voters`.
@@ -169,13 +169,17 @@ impl LedgerConfig {
         self.tls.as_ref().map(TlsFiles::load_peer_client_config).transpose().map(Connector::new)
     }
 
-    fn bind_public_listener(&self, address: SocketAddr) -> io::Result<Listener> {
+    fn bind_public_listener(
+        &self,
+        address: SocketAddr,
+        limiter: ConnectionLimiter,
+    ) -> io::Result<Listener> {
         let replica =
             self.replicas.iter().chain(&self.archives).find(|replica| replica.index == self.index);
         let own_address = self.voters.get(usize::from(self.index));
         let own_address = own_address.or(replica.map(|replica| &replica.address));
         let load_tls = |tls: &TlsFiles| tls.load_server_config(own_address.map(String::as_str));
         let tls = self.tls.as_ref().map(load_tls).transpose()?;
-        Listener::bind(address, tls, self.limits)
+        Listener::bind_with_limiter(address, tls, limiter)
     }
 }

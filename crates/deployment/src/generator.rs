@@ -16,10 +16,6 @@ use crate::host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_add
 use crate::templates::{self, Service};
 use crate::{CertificateAuthority, GENESIS_FILE, HostList, SIGNING_KEY_FILE};
 
-/// For an executor, most connections are players.
-const EXECUTOR_LIMITS: ListenerLimits =
-    ListenerLimits { max_connections: 16_384, max_connections_per_host: 1024 };
-
 pub struct Generator<'a> {
     pub hosts: &'a HostList,
     pub directory: &'a Path,
@@ -119,7 +115,7 @@ impl Generator<'_> {
             core: None,
             lease_file: Some(service.get_state_directory().join("lease")),
             tls: Some(self.write_tls_files(NodeIdentity::Executor, host, &directory)?),
-            limits: EXECUTOR_LIMITS,
+            limits: ListenerLimits::default(),
         };
         save_toml(&directory.join("node.toml"), &config)?;
         // Tells `manage` what a ledger node's genesis file does.

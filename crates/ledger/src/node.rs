@@ -36,8 +36,6 @@ use crate::start_marker::{check_marker, create_marker};
 use crate::stores::Stores;
 use crate::validator::{Validator, run_validator};
 
-/// One on the client listener, one on the HTTP listener, and the latter's connection to the leader.
-const DESCRIPTORS_PER_CONNECTION: usize = 3;
 /// Three connections for each of 255 replicas.
 const PEER_DESCRIPTORS: usize = 3 * 255;
 const INPUT_QUEUE_LENGTH: usize = 8;
@@ -54,12 +52,12 @@ pub fn run_ledger(
     mut config: LedgerConfig,
     required_poll_answers: Option<usize>,
 ) -> anyhow::Result<()> {
-    config.limits = config.limits.fit_open_file_limit_with_reserve(
-        DESCRIPTORS_PER_CONNECTION,
+    let [client_limiter, http_limiter] = config.limits.share_open_file_limit(
         PEER_DESCRIPTORS
             + leasehold_store::MAX_OPEN_FILES
             + usize::from(config.is_archive()) * leasehold_archive::MAX_OPEN_FILES,
     );
+    config.limits = client_limiter.get_limits();
     let genesis = config.load_genesis()?;
     let has_chain_started = check_marker(&config, genesis.chain_id)?;
     check_active_version(&config.data_dir)?;
@@ -101,7 +99,7 @@ pub fn run_ledger(
         .enable_all()
         .build()?;
     let _context = client_runtime.enter();
-    let listener = config.bind_client_listener()?;
+    let listener = config.bind_client_listener(client_limiter)?;
 
     let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
     let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
@@ -173,7 +171,7 @@ pub fn run_ledger(
     client_runtime.spawn(create_marker(node.clone()));
     client_runtime.spawn(record_active_version(node.clone()));
     client_runtime.spawn(record_principals(node.clone()));
-    let _http_runtime = start_http_server(node.clone())?;
+    let _http_runtime = start_http_server(node.clone(), http_limiter)?;
 
     let result = client_runtime.block_on(wait_for_shutdown(&node, failure));
     node.0.replication.stop();

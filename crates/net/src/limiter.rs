@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 /// File descriptors that clients cannot take: for the log, snapshots and links to other nodes.
@@ -24,7 +25,7 @@ pub struct ListenerLimits {
 
 impl Default for ListenerLimits {
     fn default() -> Self {
-        Self { max_connections: 8192, max_connections_per_host: 1024 }
+        Self { max_connections: 16_384, max_connections_per_host: 1024 }
     }
 }
 
@@ -41,26 +42,54 @@ impl ListenerLimits {
         listener_count: usize,
         reserved_count: usize,
     ) -> Self {
-        #[cfg(unix)]
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        #[cfg(not(unix))]
-        let limit = None::<u64>;
-        let limit = limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX);
-        self.fit_descriptors(listener_count, limit - reserved_count.min(limit / 4))
+        let available_count = count_available_descriptors(read_open_file_limit(), reserved_count);
+        self.lower_to(available_count / listener_count)
     }
 
-    fn fit_descriptors(self, listener_count: usize, open_file_limit: usize) -> Self {
-        let available_count = open_file_limit - RESERVED_DESCRIPTORS.min(open_file_limit / 2);
-        let max_connections = self.max_connections.min(available_count / listener_count);
-        if max_connections < self.max_connections {
-            tracing::warn!(
-                open_file_limit,
-                max_connections,
-                "RLIMIT_NOFILE lowers max_connections"
-            );
-        }
-        Self { max_connections, ..self }
+    /// Returns the limiters of two listeners, which share the process's descriptors. Each keeps a
+    /// quarter of them for itself, so it can have up to three quarters.
+    pub fn share_open_file_limit(self, reserved_count: usize) -> [ConnectionLimiter; 2] {
+        self.share_descriptors(count_available_descriptors(read_open_file_limit(), reserved_count))
     }
+
+    fn share_descriptors(self, available_count: usize) -> [ConnectionLimiter; 2] {
+        let available_count = available_count.min(Semaphore::MAX_PERMITS);
+        let own_count = available_count / 4;
+        let limits = self.lower_to(available_count - own_count);
+        let permits = Arc::new(Semaphore::new(available_count - 2 * own_count));
+        [(); 2].map(|()| {
+            let pool = Some(DescriptorPool { own_count, permits: permits.clone() });
+            let table = ConnectionTable { pool, ..ConnectionTable::default() };
+            ConnectionLimiter { limits, table: Arc::new(Mutex::new(table)) }
+        })
+    }
+
+    fn lower_to(self, max_connections: usize) -> Self {
+        if max_connections < self.max_connections {
+            tracing::warn!(max_connections, "RLIMIT_NOFILE lowers max_connections");
+        }
+        Self { max_connections: self.max_connections.min(max_connections), ..self }
+    }
+}
+
+fn read_open_file_limit() -> usize {
+    #[cfg(unix)]
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    #[cfg(not(unix))]
+    let limit = None::<u64>;
+    limit.and_then(|limit| usize::try_from(limit).ok()).unwrap_or(usize::MAX)
+}
+
+fn count_available_descriptors(open_file_limit: usize, reserved_count: usize) -> usize {
+    let count = open_file_limit - reserved_count.min(open_file_limit / 4);
+    count - RESERVED_DESCRIPTORS.min(count / 2)
+}
+
+/// Each of a listener's connections beyond `own_count` takes one of the shared `permits`.
+#[derive(Debug)]
+struct DescriptorPool {
+    own_count: usize,
+    permits: Arc<Semaphore>,
 }
 
 #[derive(Debug)]
@@ -72,6 +101,7 @@ pub struct ConnectionLimiter {
 #[derive(Debug, Default)]
 struct ConnectionTable {
     connection_count: usize,
+    pool: Option<DescriptorPool>,
     last_id: u64,
     /// Each host's addresses and eviction signals by permit ID. No host has an empty map.
     hosts: HashMap<IpAddr, BTreeMap<u64, (IpAddr, CancellationToken)>>,
@@ -91,6 +121,10 @@ impl ConnectionLimiter {
         Self { limits, table: Arc::default() }
     }
 
+    pub fn get_limits(&self) -> ListenerLimits {
+        self.limits
+    }
+
     /// Returns `None` if a connection from `address` would exceed a limit.
     pub fn acquire_permit(&self, address: IpAddr) -> Option<ConnectionPermit> {
         let host = identify_host(address);
@@ -98,6 +132,9 @@ impl ConnectionLimiter {
         if table.connection_count >= self.limits.max_connections || self.is_host_full(&table, host)
         {
             return None;
+        }
+        if let Some(permits) = table.find_shared_permits() {
+            permits.try_acquire().ok()?.forget();
         }
         table.connection_count += 1;
         table.last_id += 1;
@@ -119,7 +156,9 @@ impl ConnectionLimiter {
         let mut table = lock_table(&self.table);
         let own_host = identify_host(address);
         let is_host_full = self.is_host_full(&table, own_host);
-        if table.connection_count < self.limits.max_connections && !is_host_full {
+        let is_full = table.connection_count >= self.limits.max_connections
+            || table.find_shared_permits().is_some_and(|permits| permits.available_permits() == 0);
+        if !is_full && !is_host_full {
             return None;
         }
         let own_count = table.count_connections(own_host);
@@ -142,6 +181,12 @@ impl ConnectionLimiter {
 }
 
 impl ConnectionTable {
+    /// Returns `None` if the next connection needs no shared permit.
+    fn find_shared_permits(&self) -> Option<&Semaphore> {
+        let pool = self.pool.as_ref().filter(|pool| self.connection_count >= pool.own_count)?;
+        Some(&pool.permits)
+    }
+
     /// Returns `None` if no address of `host` has `min_count` connections.
     fn find_newest_of_busiest_address(&self, host: IpAddr, min_count: usize) -> Option<u64> {
         let mut counts_and_ids = HashMap::new();
@@ -162,10 +207,14 @@ impl ConnectionTable {
 
     fn remove_connection(&mut self, host: IpAddr, id: u64) {
         let Some(connections) = self.hosts.get_mut(&host) else { return };
-        self.connection_count -= usize::from(connections.remove(&id).is_some());
+        if connections.remove(&id).is_none() {
+            return;
+        }
         if connections.is_empty() {
             self.hosts.remove(&host);
         }
+        self.connection_count -= 1;
+        self.find_shared_permits().inspect(|permits| permits.add_permits(1));
     }
 }
 
@@ -240,11 +289,32 @@ mod tests {
     }
 
     #[test]
+    fn full_listener_leaves_the_other_its_quarter_and_admits_a_new_host() {
+        let [client, http] = ListenerLimits::default().share_descriptors(40);
+        let fill = |limiter: &ConnectionLimiter| {
+            Vec::from_iter(std::iter::from_fn(|| limiter.acquire_permit([192, 0, 2, 1].into())))
+        };
+        let admits_new_host = |limiter: &ConnectionLimiter| {
+            let address = [192, 0, 2, 2].into();
+            limiter.evict_connection(address).and_then(|_| limiter.acquire_permit(address))
+        };
+        let (mut streams, watchers) = (fill(&http), fill(&client));
+        assert_eq!((streams.len(), watchers.len()), (30, 10));
+        let _executor = admits_new_host(&client).unwrap();
+        streams.truncate(25);
+        let more_watchers = fill(&client);
+        assert_eq!(more_watchers.len(), 5);
+        let _monitor = admits_new_host(&http).unwrap();
+        assert_eq!((fill(&client).len(), fill(&http).len()), (0, 0));
+        drop((streams, watchers, more_watchers));
+        assert_eq!(fill(&client).len(), 29);
+    }
+
+    #[test]
     fn full_listeners_leave_descriptors_for_files_and_links() {
         let fit = |listener_count, open_file_limit| {
-            ListenerLimits::default()
-                .fit_descriptors(listener_count, open_file_limit)
-                .max_connections
+            let available_count = count_available_descriptors(open_file_limit, 0);
+            ListenerLimits::default().lower_to(available_count / listener_count).max_connections
         };
         assert_eq!(fit(2, 4096), 1792);
         assert_eq!(fit(1, 1024), 512);

@@ -62,10 +62,18 @@ impl Listener {
         tls: Option<Arc<ServerConfig>>,
         limits: ListenerLimits,
     ) -> io::Result<Self> {
+        Self::bind_with_limiter(address, tls, ConnectionLimiter::new(limits))
+    }
+
+    pub fn bind_with_limiter(
+        address: SocketAddr,
+        tls: Option<Arc<ServerConfig>>,
+        limiter: ConnectionLimiter,
+    ) -> io::Result<Self> {
         Ok(Self {
             socket: TcpListener::from_std(bind_socket(address, tls.is_some())?)?,
             acceptor: tls.map(TlsAcceptor::from),
-            limiter: ConnectionLimiter::new(limits),
+            limiter,
             handshakes: JoinSet::new(),
         })
     }

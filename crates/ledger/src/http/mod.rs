@@ -34,6 +34,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
+use leasehold_net::ConnectionLimiter;
 use leasehold_protocol::Error;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
@@ -52,7 +53,10 @@ const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 ///
 /// The API has its own threads, because encoding one large read as JSON takes tens of
 /// milliseconds, which anonymous readers must not add to the executors' renewals.
-pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
+pub(crate) fn start_http_server(
+    node: NodeHandle,
+    limiter: ConnectionLimiter,
+) -> io::Result<Runtime> {
     let core_count = std::thread::available_parallelism()?.get();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((core_count / 4).clamp(2, 8))
@@ -60,7 +64,7 @@ pub(crate) fn start_http_server(node: NodeHandle) -> io::Result<Runtime> {
         .enable_all()
         .build()?;
     let _context = runtime.enter();
-    let mut listener = node.get_config().bind_http_listener()?;
+    let mut listener = node.get_config().bind_http_listener(limiter)?;
     let connector = node.get_config().create_peer_connector()?;
     let archives = dashboard::ArchiveLink::new(connector.clone());
     let voters = voters::VoterCache::new(connector);
