@@ -129,7 +129,7 @@ fjall has no checkpoints, so the store has one height, and the rest of the state
 The invariant is that **the store is never ahead of the durable restart point**. The rows name their store by a random ID, and the range of its heights that they accept. Their changes are idempotent within it, so a start repeats the merge without asking whether it happened.
 A store outside that range is corrupt. A transfer and a migration fill a new directory, and the same rename switches to it. An earlier release's snapshot stays in place until then, and no snapshot is written before version 6 is active.
 
-A snapshot is also due after 400 change sets or 256 MiB of them. The log's size alone would let a quiet chain collect a day of sets, and a block of 20 B per key can change 64 KB per key.
+A snapshot is also due after 400 change sets or 24 to 256 MiB of them, by the size of the rows. The log's size alone would let a quiet chain collect a day of sets, and a block of 20 B per key can change 64 KB per key.
 
 The simulator restarts before and after merges, and scrubs each loaded state. `rows-omit-deletions` is its injected bug.
 

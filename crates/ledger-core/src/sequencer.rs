@@ -24,7 +24,6 @@ const MAX_REPLAY_DURATION: Duration = Duration::from_secs(120);
 /// Change sets stay in memory until a snapshot covers them, and each one slows the lookups. A small
 /// block can change many bytes, so the log's size bounds neither.
 const MAX_CHANGE_SETS: u64 = 400;
-const MAX_CHANGE_SET_BYTES: u64 = 256 << 20;
 /// A release without it cannot read this one's snapshots, and can return until it is active.
 const FIRST_STORE_VERSION: ClusterVersion = 6;
 
@@ -405,12 +404,10 @@ impl Sequencer {
         let rank = u32::from(self.view.node) % VOTER_COUNT as u32;
         let exceeds = |value: u64, limit: u64| value >= limit * u64::from(8 + rank) / 8;
         let (set_count, set_bytes) = self.view.state.measure_change_sets(self.snapshot_height);
-        // The leader defers transactions at that size, so a merge must be due long before.
-        let max_unmerged_bytes = self.view.state.get_copy_quotas().get_max_unmerged_bytes();
         let is_due = self.snapshot_due_index.is_some_and(|index| index <= position.index)
             || self.replay_duration >= MAX_REPLAY_DURATION * (8 + rank) / 8
             || exceeds(set_count as u64, MAX_CHANGE_SETS)
-            || exceeds(set_bytes, MAX_CHANGE_SET_BYTES.min(max_unmerged_bytes / 8));
+            || exceeds(set_bytes, self.view.state.get_snapshot_set_bytes());
         if is_due
             && self.is_view_confirmed()
             && self.snapshot.is_none()

@@ -15,6 +15,9 @@ const RETAINED_BLOCKS: u64 = FEED_RETENTION_BLOCKS + 4;
 pub(crate) const PAGE_BYTES: usize = 4096;
 /// Keeps payments and the cleanup going under any limit.
 const MIN_BLOCK_PAGES: usize = 1024;
+/// A restart replays 400,000 small changes in a few seconds, and the greatest size in about 20.
+const MIN_SNAPSHOT_SET_BYTES: u64 = 24 << 20;
+const MAX_SNAPSHOT_SET_BYTES: u64 = 256 << 20;
 
 /// Bytes per block.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +52,14 @@ impl State {
             transaction_bytes: compute_quota(4),
             min_bytes,
         }
+    }
+
+    /// Returns the size of the change sets that makes a snapshot due. It grows with the rows that a
+    /// snapshot writes, and is far below the size at which the leader defers transactions.
+    pub fn get_snapshot_set_bytes(&self) -> u64 {
+        let byte_count = self.header.usage.get_memory_bytes() / 8;
+        (byte_count.clamp(MIN_SNAPSHOT_SET_BYTES, MAX_SNAPSHOT_SET_BYTES))
+            .min(self.get_copy_quotas().get_max_unmerged_bytes() / 8)
     }
 
     /// Lowers a block's quota of `page_count` steps, each of which can copy a page, to what

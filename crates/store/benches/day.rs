@@ -30,7 +30,6 @@ const LEASE_MATCH_COUNT: u64 = 5000;
 /// As on a node.
 const PREFETCH_THREAD_COUNT: usize = 32;
 const MAX_SET_COUNT: usize = 400;
-const MAX_SET_BYTES: u64 = 256 << 20;
 const READ_COUNT: u64 = 200_000;
 /// A prime, so its multiples visit every record once before any repeats.
 const RECORD_STRIDE: u128 = 2_305_843_009_213_693_951;
@@ -172,7 +171,10 @@ impl Day {
         self.totals.block_count += 1;
         self.totals.start_count += start_count as u32;
         let (set_count, set_bytes) = self.ledger.state.measure_change_sets(self.snapshot_height);
-        if set_count >= MAX_SET_COUNT || set_bytes >= MAX_SET_BYTES {
+        let is_due =
+            set_count >= MAX_SET_COUNT || set_bytes >= self.ledger.state.get_snapshot_set_bytes();
+        // A node writes no snapshot before the last one is its restart point.
+        if is_due && self.ledger.get_height() >= self.snapshot_height + FEED_RETENTION_BLOCKS {
             self.write_restart_point();
         }
     }

@@ -70,6 +70,8 @@ pub struct Node {
     pub forwarded: Vec<(NodeIndex, Bytes)>,
     pub previews: Vec<Bytes>,
     pub prefetches: Vec<leasehold_ledger_core::Prefetch>,
+    /// Otherwise they wait in `prefetches`.
+    pub runs_prefetches: bool,
     pub snapshots: Vec<LogPosition>,
     pub restart_points: Vec<LogPosition>,
     pub has_diverged: bool,
@@ -115,6 +117,7 @@ impl Node {
             forwarded: Vec::new(),
             previews: Vec::new(),
             prefetches: Vec::new(),
+            runs_prefetches: false,
             snapshots: Vec::new(),
             restart_points: Vec::new(),
             has_diverged: false,
@@ -360,6 +363,9 @@ impl Node {
                 }
                 Output::Forward { to, data, .. } => self.forwarded.push((to, data)),
                 Output::Preview(data) => self.previews.push(data),
+                Output::Prefetch(prefetch) if self.runs_prefetches => {
+                    prefetch.run(&self.get_view().state)
+                }
                 Output::Prefetch(prefetch) => self.prefetches.push(prefetch),
                 Output::Propose { data, .. } => assert!(self.proposal.replace(data).is_none()),
                 Output::WriteSnapshot { position, .. } => self.snapshots.push(position),

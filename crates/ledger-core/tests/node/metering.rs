@@ -78,6 +78,32 @@ fn limits_the_bytes_that_small_writes_to_large_records_copy() {
 }
 
 #[test]
+fn defers_large_changes_while_the_store_has_not_merged_the_earlier_ones() {
+    let mut node = Node::start_leading();
+    node.submit_body(ALICE, Body::SetQuota(QuotaChange::Chain(64 << 20)));
+    node.run_block();
+    let mut node = node.restart_uncached(0);
+    node.win_election();
+    node.runs_prefetches = true;
+    let max_bytes = node.get_view().state.get_copy_quotas().get_max_unmerged_bytes();
+    let write_count = (0..1000).position(|index| {
+        node.submit_body(ALICE, create_write("large", &[index as u8; MAX_RECORD_BYTES]));
+        node.submit_body(BOB, create_write("small", b"1"));
+        node.run_block();
+        assert_eq!(node.take_kinds(BOB), ["receipt"]);
+        node.take_kinds(ALICE).is_empty()
+    });
+    let written_bytes = (write_count.unwrap() * MAX_RECORD_BYTES) as u64;
+    assert!((max_bytes / 10 * 9..max_bytes / 10 * 11).contains(&written_bytes), "{written_bytes}");
+    assert!(!node.snapshots.is_empty());
+    node.run_block();
+    assert_eq!(node.take_kinds(ALICE), [""; 0]);
+    node.get_view().state.merge_changes().unwrap();
+    node.run_block();
+    assert_eq!(node.take_kinds(ALICE), ["receipt"]);
+}
+
+#[test]
 fn serves_small_transactions_while_other_principals_owe_the_whole_copy_burst() {
     const SHOPS: [usize; 4] = [3, 4, 5, 6];
     let mut node = Node::start_leading();

@@ -170,6 +170,23 @@ fn listings_retain_at_most_an_eighth_of_max_state_bytes() {
 }
 
 #[test]
+fn listings_are_charged_for_the_change_sets_that_a_durable_store_has_merged() {
+    let mut node = start_node_with_small_limit().restart_uncached(0);
+    node.win_election();
+    node.runs_prefetches = true;
+    // Two listings share each version of the store, and the 420 kB of sets above it.
+    let heights = [1, 2, 3].map(|round| {
+        write_large_records(&mut node, 7, round);
+        let heights = [(); 2].map(|()| (start_listing(&mut node), node.run_block()).0);
+        write_large_records(&mut node, 1, round);
+        node.get_view().state.merge_changes().unwrap();
+        heights
+    });
+    let expected = [false, false, true, true, true, true];
+    assert_eq!(probe_heights(&mut node, heights.as_flattened()), expected);
+}
+
+#[test]
 fn listings_are_charged_once_for_shared_and_for_repeatedly_changed_records() {
     let mut node = start_node_with_small_limit();
     write_large_records(&mut node, 12, 0);
