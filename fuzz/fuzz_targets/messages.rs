@@ -1,4 +1,4 @@
-//! Frames, handshakes and every message of clients, executors and ledger peers.
+//! Frames, handshakes and every message of clients, executors, relays and ledger peers.
 #![no_main]
 
 use leasehold_protocol::wire::*;
@@ -16,7 +16,7 @@ macro_rules! check_messages {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((selector, mut payload)) = input.split_first() else { return };
-    match selector % 10 {
+    match selector % 12 {
         0 => check_messages!(LedgerRequest, payload),
         1 => check_messages!(LedgerResponse, payload),
         2 => check_messages!(ExecutorRequest, payload),
@@ -33,6 +33,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 assert_eq!(Block::decode(&block.encode()), Ok(block));
             }
         }
+        10 => check_messages!(RelayRequest, payload),
+        11 => check_messages!(RelayResponse, payload),
         _ => {
             while let Ok(Some(frame)) = take_frame(&mut payload, 100) {
                 assert!(frame.len() <= 100);

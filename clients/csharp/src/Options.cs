@@ -18,6 +18,9 @@ public sealed class ClientOptions
     /// <summary>The same for the archives, which the feed of changes and a key's history need.</summary>
     public IReadOnlyList<string>? Archives { get; set; }
 
+    /// <summary>The same for the relays, which serve the holders of observers' tokens.</summary>
+    public IReadOnlyList<string>? Relays { get; set; }
+
     /// <summary>The path of the certificate authority. With it, every connection uses TLS.</summary>
     public string? CertificateAuthority { get; set; }
 
@@ -37,6 +40,7 @@ public sealed class ClientOptions
         ["voters"] = Voters,
         ["replicas"] = Replicas,
         ["archives"] = Archives,
+        ["relays"] = Relays,
         ["ca"] = CertificateAuthority,
         ["key"] = Key,
         ["token"] = Token,

@@ -60,6 +60,7 @@ export class Client {
       chainId,
       ledgerUrls,
       archiveUrls = [],
+      relays,
       key,
       token,
       timeoutMs = 30_000,
@@ -72,7 +73,7 @@ export class Client {
     }
     this.#driver = new Driver(
       { ledgerUrls, archiveUrls, createSocket },
-      { chainId, key, token, timeoutMs },
+      { chainId, relays, key, token, timeoutMs },
     );
     this.#timeoutMs = timeoutMs;
     if ("addEventListener" in globalThis) addEventListener("pagehide", this.#handlePageHide);

@@ -44,12 +44,14 @@ interface Profile {
   http: string[];
   /** Their URLs are the last of `http`. */
   archiveCount: number;
+  relays: string[];
   key?: string;
   ca?: string;
 }
 
 function parseProfile(text: string): Profile {
-  const { version, chain_id: chainId, http, archives = [], key, ca, ...others } = parse(text);
+  const { version, chain_id: chainId, ...fields } = parse(text);
+  const { http, archives = [], relays = [], key, ca, ...others } = fields;
   if (version !== PROFILE_VERSION) throw new Error(`expected version = ${String(PROFILE_VERSION)}`);
   const unknownKey = Object.keys(others).find((name) => !["voters", "replicas"].includes(name));
   if (unknownKey !== undefined) throw new Error(`the key "${unknownKey}" is unknown`);
@@ -62,7 +64,8 @@ function parseProfile(text: string): Profile {
     throw new Error("key and ca must be paths, or absent");
   if (!isTextList(archives) || archives.length >= http.length)
     throw new Error("expected archives, a list of addresses whose base URLs are the last of http");
-  return { chainId, http, archiveCount: archives.length, key, ca };
+  if (!isTextList(relays)) throw new Error("expected relays, a list of addresses");
+  return { chainId, http, archiveCount: archives.length, relays, key, ca };
 }
 
 async function readProfile(path: string): Promise<Profile> {
@@ -76,7 +79,7 @@ async function readProfile(path: string): Promise<Profile> {
 
 /** Reads a profile with its key and certificate authority. */
 export async function loadProfile(path: string): Promise<ClientOptions> {
-  const { chainId, http, archiveCount, key, ca } = await readProfile(path);
+  const { chainId, http, archiveCount, relays, key, ca } = await readProfile(path);
   const readSibling = async (file?: string, read = readText): Promise<string | undefined> =>
     file && read(resolve(dirname(path), file));
   const authority = await readSibling(ca);
@@ -84,6 +87,7 @@ export async function loadProfile(path: string): Promise<ClientOptions> {
     chainId,
     ledgerUrls: http.slice(0, http.length - archiveCount),
     archiveUrls: http.slice(http.length - archiveCount),
+    relays,
     key: await readSibling(key, readPrivateText),
     createSocket: (url) => createNodeSocket(url, authority),
   };

@@ -18,6 +18,7 @@ export type OptionNames<T> = Record<keyof T, 0>;
 
 export const CLIENT_OPTIONS: OptionNames<ClientOptions> = {
   archiveUrls: 0,
+  relays: 0,
   chainId: 0,
   createSocket: 0,
   key: 0,

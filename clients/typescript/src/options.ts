@@ -8,6 +8,8 @@ export interface ClientOptions {
   ledgerUrls: readonly string[];
   /** The same for the archives, which `followChanges` and `readHistory` need. */
   archiveUrls?: readonly string[];
+  /** The `host:port` of each relay. With any, `join` with an observer's token uses no executor. */
+  relays?: readonly string[];
   /** The contents of a `.key` file. Without it the client can read, and join with a token. */
   key?: string;
   /** A token that reads and watches present instead of `key`, to see its private records. */

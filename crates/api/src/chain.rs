@@ -40,6 +40,42 @@ pub struct VotersResponse {
     pub replicas: Vec<Voter>,
     /// The archives in this node's configuration, by index.
     pub archives: Vec<Voter>,
+    /// The relays in this node's configuration.
+    pub relays: Vec<Relay>,
+}
+
+/// What one relay told the node that was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Relay {
+    /// Its address for clients.
+    pub address: String,
+    /// Null if it did not answer.
+    pub status: Option<RelayStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RelayStatus {
+    pub name: String,
+    pub height: u64,
+    /// It has had a block within the lease TTL. Otherwise it admits no spectator.
+    pub is_current: bool,
+    pub spectator_count: u32,
+    pub max_spectators: u32,
+    /// The delegations that it follows.
+    pub delegation_count: u32,
+}
+
+impl From<protocol::wire::RelayStatus> for RelayStatus {
+    fn from(status: protocol::wire::RelayStatus) -> Self {
+        Self {
+            name: status.name,
+            height: status.height.0,
+            is_current: status.is_current,
+            spectator_count: status.spectator_count,
+            max_spectators: status.max_spectators,
+            delegation_count: status.delegation_count,
+        }
+    }
 }
 
 /// What one voter told the node that was asked, at most a second ago.

@@ -37,6 +37,9 @@ pub struct DevArguments {
     /// Replicas that also keep the history of changes, for `changes`, `history` and `sink`.
     #[arg(long = "archives", value_name = "N", default_value_t = 0)]
     archive_count: usize,
+    /// Processes that pass matches on to spectators, who otherwise use the executors.
+    #[arg(long = "relays", value_name = "N", default_value_t = 0)]
+    relay_count: usize,
     /// For how long the archives keep changes [default: 7d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     history_retention: Option<Duration>,
@@ -62,6 +65,7 @@ pub fn run_dev(arguments: DevArguments) -> Result<()> {
         zones: arguments.zones,
         replica_count: arguments.replica_count,
         archive_count: arguments.archive_count,
+        relay_count: arguments.relay_count,
         history_retention: arguments.history_retention,
         base_port: arguments.base_port.map_or(default_port, BasePort::Exact),
         use_tls: arguments.use_tls,

@@ -56,6 +56,8 @@ enum Command {
     Ledger(node::LedgerArguments),
     /// Run an executor, or one per core.
     Executor(node::ExecutorArguments),
+    /// Run a relay, which passes matches on to spectators.
+    Relay(node::NodeArguments),
     /// Compile one program for the executor that started this process.
     #[command(name = leasehold_executor::COMPILER_COMMAND, hide = true)]
     Compiler {
@@ -94,6 +96,7 @@ fn main() -> ExitCode {
         Command::Init(arguments) => init::run_init(arguments),
         Command::Ledger(arguments) => node::run_ledger(arguments),
         Command::Executor(arguments) => node::run_executor(arguments),
+        Command::Relay(arguments) => node::run_relay(arguments),
         Command::Operator(command) => operator::run_operator_command(command),
         Command::Sink(command) => sink::run_sink(command),
         Command::Bench(arguments) => bench::run_bench(arguments),

@@ -1,17 +1,17 @@
-//! `leasehold ledger` and `leasehold executor`: run one node.
+//! `leasehold ledger`, `executor` and `relay`: run one node.
 
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, value_parser};
-use leasehold_config::{ExecutorConfig, LedgerConfig};
+use leasehold_config::{ExecutorConfig, LedgerConfig, RelayConfig};
 
 use crate::logging::LogArguments;
 use crate::supervisor;
 
 #[derive(Args)]
-struct NodeArguments {
+pub struct NodeArguments {
     /// The node's configuration, as `init` or `dev` wrote it.
     #[arg(long = "config", value_name = "FILE")]
     config_path: PathBuf,
@@ -69,6 +69,11 @@ pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
         return supervisor::supervise_executors(&config, core_count);
     }
     Ok(leasehold_executor::run_executor(config)?)
+}
+
+pub fn run_relay(arguments: NodeArguments) -> Result<()> {
+    prepare_process(&arguments)?;
+    Ok(leasehold_relay::run_relay(RelayConfig::load(&arguments.config_path)?)?)
 }
 
 fn prepare_process(arguments: &NodeArguments) -> Result<()> {

@@ -17,6 +17,7 @@ use crate::executors::Executors;
 use crate::handle::Handle;
 use crate::ledger::{Ledger, Pool};
 use crate::orphans::Orphans;
+use crate::relays::Relays;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
     ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Started, State, Target,
@@ -68,6 +69,7 @@ pub(crate) struct Context {
     pub ledger: Ledger,
     pub executors: Executors,
     pub batches: Batches,
+    pub relays: Relays,
 }
 
 /// One client's state.
@@ -97,6 +99,7 @@ impl Core {
             environment,
             executors: Executors::new(config.connections_per_executor),
             batches: Batches::new(),
+            relays: Relays::default(),
         };
         Self {
             context,
@@ -106,6 +109,12 @@ impl Core {
             replies: VecDeque::new(),
             next_tick: now + TICK_INTERVAL,
         }
+    }
+
+    /// Makes handles with an observer's token use these relays instead of an executor. It precedes
+    /// the first handle.
+    pub fn set_relays(&mut self, addresses: Vec<String>) {
+        self.context.relays.addresses = addresses;
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -152,12 +161,15 @@ impl Core {
                 let origins = core.handles.values().filter_map(Handle::get_opened_origin);
                 origins.for_each(|origin| core.orphans.claim_lineage(origin));
             }
-            let Context { environment, ledger, executors, batches } = &mut core.context;
+            let Context { environment, ledger, executors, batches, .. } = &mut core.context;
             ledger.handle_tick(environment, elapsed);
             batches.flush_delegates(environment, ledger, executors);
             environment.ready.extend(core.unsettled.keys());
             let closing = executors.handle_tick(environment, lateness >= PAUSE_THRESHOLD);
             closing.into_iter().for_each(|id| core.close_link(id));
+            for id in core.context.relays.handle_tick(&core.context.environment) {
+                core.fail_connection(id, "the relay is silent".to_owned());
+            }
         });
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use leasehold_protocol::wire::ConnectionState;
 use leasehold_protocol::{
     AdditionId, Assignment, DelegationInfo, DelegationNumber, FIRST_NAMED_ID, Height, KeyList,
     KeyPreamble, Sequence, SlotIndex, Version, visit_changes,
@@ -74,20 +75,6 @@ pub enum Event {
     Ended(Arc<DelegationInfo>),
     /// The last event. After a finish or a timeout of the delegation the reason is `Error::Ended`.
     Closed(Box<Error>),
-}
-
-/// Whether a handle's transactions are being applied, or wait in the handle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ConnectionState {
-    Connected,
-    /// The connection ended or is stalled, or the delegation waits for a successor.
-    Reconnecting,
-    /// The executor is connected, but applies nothing until the ledger confirms its lease.
-    Suspended,
-    /// The delegation has reverted, and its executor may still commit the applied transactions.
-    Recovering,
-    /// The handle has left its slot, or waits for the application to resume the delegation.
-    Disconnected,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

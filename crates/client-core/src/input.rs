@@ -32,12 +32,14 @@ impl Core {
             if let Err(error) = result {
                 return core.fail_connection(connection, error.to_string());
             }
-            let Context { environment, ledger, executors, .. } = &mut core.context;
+            let Context { environment, ledger, executors, relays, .. } = &mut core.context;
             let is_download = environment.network.restore_input(connection, buffer, now);
             if let Some(source) = source {
                 ledger.observe_input(source);
             } else if let Some(link) = executors.links.get_mut(connection) {
                 link.observe_input(environment, is_download);
+            } else {
+                relays.observe_input(connection);
             }
         });
     }
@@ -47,7 +49,10 @@ impl Core {
         self.run_at(now, |core| core.fail_connection(connection, reason));
     }
 
-    fn fail_connection(&mut self, connection: ConnectionId, reason: String) {
+    pub(crate) fn fail_connection(&mut self, connection: ConnectionId, reason: String) {
+        if let Some(id) = self.context.relays.get_handle(connection) {
+            return self.handles[id].fail_relay(&mut self.context, reason);
+        }
         let Context { environment, ledger, executors, .. } = &mut self.context;
         match ledger.find_source(environment, connection) {
             Some(source) => ledger.drop_connection(environment, source, &reason),
@@ -66,7 +71,7 @@ impl Core {
     }
 
     /// Handles the complete frames of `input`, and returns their total length. `source` is `None`
-    /// for an executor.
+    /// for an executor or a relay.
     fn handle_frames(
         &mut self,
         connection: ConnectionId,
@@ -77,7 +82,7 @@ impl Core {
         while let Some(frame) =
             self.context.environment.network.take_frame(connection, &mut rest)?
         {
-            let Context { environment, ledger, .. } = &mut self.context;
+            let Context { environment, ledger, relays, .. } = &mut self.context;
             match (frame, source) {
                 (Frame::Hello(Ok(())), Some(source)) => ledger.handle_hello(environment, source),
                 (Frame::Hello(Err(error)), Some(source)) => {
@@ -91,6 +96,13 @@ impl Core {
                 (Frame::Messages(payload), Some(source)) => {
                     for response in decode_messages(payload) {
                         ledger.handle_response(environment, source, response?);
+                    }
+                }
+                (Frame::Messages(payload), None) if relays.get_handle(connection).is_some() => {
+                    for response in decode_messages(payload) {
+                        if let Some(id) = self.context.relays.get_handle(connection) {
+                            self.handles[id].handle_relay_response(&mut self.context, response?);
+                        }
                     }
                 }
                 (Frame::Messages(payload), None) => {

@@ -20,6 +20,7 @@ mod network;
 mod options;
 mod orphans;
 mod owner_tokens;
+mod relays;
 mod sorted_map;
 mod state;
 mod transaction;

@@ -31,7 +31,12 @@ slotmap::new_key_type! {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Peer {
     Ledger(NodeIndex),
-    Executor { lease: LeaseId, address: String },
+    Executor {
+        lease: LeaseId,
+        address: String,
+    },
+    /// Its address.
+    Relay(String),
 }
 
 /// What the core needs from its driver.
@@ -73,7 +78,7 @@ impl Transfer {
 }
 
 struct Connection {
-    /// `None` for an executor.
+    /// `None` for an executor or a relay.
     node: Option<NodeIndex>,
     has_hello: bool,
     output: Vec<u8>,
@@ -107,7 +112,7 @@ impl Network {
         append_frame(&mut output, |payload| payload.extend(hello.encode()));
         let node = match peer {
             Peer::Ledger(node) => Some(node),
-            Peer::Executor { .. } => None,
+            Peer::Executor { .. } | Peer::Relay(_) => None,
         };
         let id = self.connections.insert(Connection {
             node,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use leasehold_protocol::wire::Snapshot;
 use leasehold_protocol::{
     self as protocol, CommittedState, DelegationNumber, FIRST_NAMED_ID, Height, KeyList,
     KeyPreamble, KeyTable, RecordIndex, RecordSet, Sequence, Version, apply_update_delta,
@@ -100,6 +101,15 @@ impl State {
         }
     }
 
+    pub(crate) fn from_snapshot(
+        delegation: DelegationNumber,
+        Snapshot { sequence, keys: key_table, records: values, versions }: Snapshot,
+        is_committed: bool,
+    ) -> Self {
+        let keys = key_table.get_keys().clone();
+        Self { delegation, sequence, is_committed, keys, key_table, values, versions }
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, Option<&[u8]>)> {
         self.keys.iter().zip(self.values.iter())
     }
@@ -122,7 +132,7 @@ impl State {
         self.values.get_value(index).and(self.versions.get(usize::from(index)).copied())
     }
 
-    pub(crate) fn get_position(&self) -> protocol::UpdatePosition {
+    pub fn get_position(&self) -> protocol::UpdatePosition {
         let (Self { delegation, sequence, .. }, addition_count) =
             (self, self.key_table.get_addition_count());
         protocol::UpdatePosition { delegation: *delegation, sequence: *sequence, addition_count }

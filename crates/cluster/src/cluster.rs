@@ -1,4 +1,4 @@
-//! A local cluster: five voters, replicas, archives and executors, each in its own process on loopback.
+//! A local cluster: five voters, replicas, archives, executors and relays, each a process on loopback.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -19,8 +19,8 @@ use crate::process::NodeProcess;
 use crate::proxy::ProxyNetwork;
 use crate::runtime::BackgroundRuntime;
 use crate::{
-    ClusterOptions, MAX_ARCHIVE_COUNT, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT, NodeId, NodeInfo,
-    ResourceUsage,
+    ClusterOptions, MAX_ARCHIVE_COUNT, MAX_EXECUTOR_COUNT, MAX_RELAY_COUNT, MAX_REPLICA_COUNT,
+    NodeId, NodeInfo, ResourceUsage,
 };
 
 /// Every method blocks, and several threads may call them at once. Dropping kills all nodes.
@@ -41,7 +41,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Returns once every ledger node answers reads, every archive serves its history, every executor
-    /// holds a new lease, and `nodes.json` and the profiles are written.
+    /// holds a new lease, every relay is ready, and `nodes.json` and the profiles are written.
     pub fn start(options: ClusterOptions) -> Result<Self> {
         let cluster = Self::prepare(options)?;
         cluster.check_data_directories()?;
@@ -49,8 +49,10 @@ impl Cluster {
         cluster.list_ledgers().try_for_each(|node| cluster.restart_node(node))?;
         let earlier_leases = cluster.wait_for_ledger(deadline)?;
         cluster.list_executors().try_for_each(|node| cluster.restart_node(node))?;
+        cluster.list_relays().try_for_each(|node| cluster.restart_node(node))?;
         cluster.wait_for_executors(&earlier_leases, deadline)?;
         cluster.wait_for_archives(deadline)?;
+        cluster.wait_for_relays(deadline)?;
         cluster.write_nodes_file()?;
         Ok(cluster)
     }
@@ -65,6 +67,11 @@ impl Cluster {
         ensure!(
             archive_count <= MAX_ARCHIVE_COUNT,
             "{archive_count} archives exceed the limit of {MAX_ARCHIVE_COUNT}"
+        );
+        ensure!(
+            options.relay_count <= MAX_RELAY_COUNT,
+            "{} relays exceed the limit of {MAX_RELAY_COUNT}",
+            options.relay_count
         );
         ensure!(
             options.executor_host_count <= 1 || !options.proxies.client_to_executor,
@@ -116,7 +123,8 @@ impl Cluster {
     /// Drains the executors, then stops the ledger. Kills what takes longer than `timeout` in
     /// either step.
     pub fn stop(self, timeout: Duration) {
-        for nodes in [self.list_executors().collect::<Vec<_>>(), self.list_ledgers().collect()] {
+        let first_nodes: Vec<_> = self.list_executors().chain(self.list_relays()).collect();
+        for nodes in [first_nodes, self.list_ledgers().collect()] {
             let deadline = Instant::now() + timeout;
             for &node in &nodes {
                 self.lock_process(node).send_signal(Signal::TERM);
@@ -145,7 +153,7 @@ impl Cluster {
         layout::get_profile_path(&self.options.directory, principal)
     }
 
-    /// Returns the voters, the replicas, the archives, then the executors.
+    /// Returns the voters, the replicas, the archives, the executors, then the relays.
     pub fn list_nodes(&self) -> &[NodeInfo] {
         &self.nodes
     }
@@ -161,6 +169,10 @@ impl Cluster {
 
     pub fn list_executors(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.options.executor_count).map(NodeId::Executor)
+    }
+
+    pub fn list_relays(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.options.list_relays()
     }
 
     /// Panics if the cluster has no such node, as do all methods that take a `NodeId`.

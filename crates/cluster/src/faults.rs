@@ -131,7 +131,7 @@ impl Cluster {
     }
 
     pub fn list_endpoints(&self) -> Vec<Endpoint> {
-        let nodes = self.list_ledgers().chain(self.list_executors()).map(Endpoint::from);
+        let nodes = self.list_nodes().iter().map(|node| Endpoint::from(node.id));
         nodes.chain([Endpoint::Clients]).collect()
     }
 

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use leasehold_config::{
     CONFIG_VERSION, ExecutorConfig, GenesisFile, HashedFile, LedgerConfig, ListenerLimits, Profile,
-    ReplicaAddress, TlsFiles, generate_signing_key, save_signing_key, save_toml,
+    RelayConfig, ReplicaAddress, TlsFiles, generate_signing_key, save_signing_key, save_toml,
 };
 use leasehold_deployment::{CertificateAuthority, require_file};
 use leasehold_net::NodeIdentity;
@@ -42,7 +42,7 @@ pub struct Layout<'a> {
 }
 
 pub fn count_ports(options: &ClusterOptions) -> usize {
-    3 * options.get_ledger_count() + 2 * options.executor_count
+    3 * options.get_ledger_count() + 2 * (options.executor_count + options.relay_count)
 }
 
 /// Those of the voters' addresses for clients.
@@ -81,11 +81,12 @@ impl<'a> Layout<'a> {
         })
     }
 
-    /// Returns the ledger nodes, then the executors.
+    /// Returns the ledger nodes, the executors, then the relays.
     pub fn write_nodes(&self) -> Result<Vec<NodeInfo>> {
         let ledgers = self.options.list_ledgers().map(|node| self.write_ledger(node));
         let executors = (0..self.options.executor_count).map(|index| self.write_executor(index));
-        ledgers.chain(executors).collect()
+        let relays = self.options.list_relays().map(|node| self.write_relay(node));
+        ledgers.chain(executors).chain(relays).collect()
     }
 
     pub fn write_profiles(&self) -> Result<()> {
@@ -93,6 +94,7 @@ impl<'a> Layout<'a> {
         let create_route = |node| self.create_route(Endpoint::Clients, node, Service::Client);
         let mut addresses = ledgers.clone().map(create_route).collect::<Result<Vec<_>>>()?;
         let archives = addresses.split_off(self.options.get_position(NodeId::Archive(0)));
+        let relays = self.options.list_relays().map(create_route).collect::<Result<Vec<_>>>()?;
         for Principal { name, .. } in &self.genesis.principals {
             let profile = Profile {
                 version: CONFIG_VERSION,
@@ -102,6 +104,7 @@ impl<'a> Layout<'a> {
                 voters: addresses[..VOTER_COUNT].to_vec(),
                 replicas: addresses[VOTER_COUNT..].to_vec(),
                 archives: archives.clone(),
+                relays: relays.clone(),
                 http: ledgers.clone().map(|node| self.get_url(node)).collect(),
             };
             save_toml(&get_profile_path(&self.options.directory, name), &profile)?;
@@ -138,6 +141,9 @@ impl<'a> Layout<'a> {
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             replicas,
             archives,
+            relays: (self.options.list_relays())
+                .map(|relay| self.get_address(relay, Service::Client).to_string())
+                .collect(),
             history_retention: self.options.history_retention,
             max_history_bytes: None,
             block_retention: None,
@@ -177,6 +183,24 @@ impl<'a> Layout<'a> {
         Ok(node)
     }
 
+    fn write_relay(&self, id: NodeId) -> Result<NodeInfo> {
+        let node = self.describe_node(id, "relay");
+        let config = RelayConfig {
+            version: CONFIG_VERSION,
+            name: node.name.clone(),
+            chain_id: self.genesis.chain_id,
+            listen: self.get_address(id, Service::Client),
+            advertised_address: node.address.clone(),
+            http_listen: self.get_address(id, Service::Http),
+            voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            max_connections: self.options.relay_capacity,
+            max_connections_per_host: LIMITS.max_connections_per_host,
+            tls: self.issue_certificate(id, NodeIdentity::Relay)?,
+        };
+        save_toml(&node.config, &config)?;
+        Ok(node)
+    }
+
     fn issue_certificate(&self, node: NodeId, identity: NodeIdentity) -> Result<Option<TlsFiles>> {
         let Some(authority) = &self.authority else { return Ok(None) };
         let directory = self.options.directory.join("tls");
@@ -209,6 +233,9 @@ impl<'a> Layout<'a> {
         let ledger_count = self.options.get_ledger_count();
         let mut address = self.ports.get_address(match node {
             NodeId::Executor(index) => 3 * ledger_count + 2 * index + service as usize,
+            NodeId::Relay(index) => {
+                3 * ledger_count + 2 * (self.options.executor_count + index) + service as usize
+            }
             _ => service as usize * ledger_count + self.options.get_position(node),
         });
         if let (NodeId::Executor(index), Service::Client) = (node, service) {
@@ -240,9 +267,9 @@ impl<'a> Layout<'a> {
     fn create_route(&self, source: Endpoint, target: NodeId, service: Service) -> Result<String> {
         let proxies = self.options.proxies;
         let has_proxy = match source {
-            Endpoint::Node(NodeId::Executor(_)) => proxies.executor_to_ledger,
+            Endpoint::Node(NodeId::Executor(_) | NodeId::Relay(_)) => proxies.executor_to_ledger,
             Endpoint::Node(node) => proxies.ledger_to_ledger && node != target,
-            Endpoint::Clients if matches!(target, NodeId::Executor(_)) => {
+            Endpoint::Clients if matches!(target, NodeId::Executor(_) | NodeId::Relay(_)) => {
                 proxies.client_to_executor
             }
             Endpoint::Clients => proxies.client_to_ledger,

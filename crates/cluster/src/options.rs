@@ -17,6 +17,7 @@ use crate::{Endpoint, LinkDelay};
 pub const MAX_EXECUTOR_COUNT: usize = 1000;
 pub const MAX_REPLICA_COUNT: usize = 32;
 pub const MAX_ARCHIVE_COUNT: usize = 8;
+pub const MAX_RELAY_COUNT: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -39,6 +40,9 @@ pub struct ClusterOptions {
     pub executor_cores: Vec<usize>,
     pub replica_count: usize,
     pub archive_count: usize,
+    pub relay_count: usize,
+    /// The spectators that each relay takes.
+    pub relay_capacity: usize,
     pub history_retention: Option<Duration>,
     pub parameters: Parameters,
     /// Follow the principals `admin`, `executor` and `client`, which may write every key.
@@ -70,6 +74,8 @@ impl ClusterOptions {
             executor_cores: Vec::new(),
             replica_count: 0,
             archive_count: 0,
+            relay_count: 0,
+            relay_capacity: leasehold_config::DEFAULT_RELAY_CONNECTIONS,
             history_retention: None,
             parameters: Parameters::default(),
             principals: Vec::new(),
@@ -89,14 +95,18 @@ impl ClusterOptions {
         (0..VOTER_COUNT + self.replica_count).map(NodeId::Ledger).chain(archives)
     }
 
+    pub(crate) fn list_relays(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.relay_count).map(NodeId::Relay)
+    }
+
     pub(crate) fn get_ledger_count(&self) -> usize {
         self.list_ledgers().count()
     }
 
-    /// Returns the position of `node` among the ledger nodes, or among the executors.
+    /// Returns the position of `node` among the ledger nodes, the executors or the relays.
     pub(crate) fn get_position(&self, node: NodeId) -> usize {
         match node {
-            NodeId::Ledger(index) | NodeId::Executor(index) => index,
+            NodeId::Ledger(index) | NodeId::Executor(index) | NodeId::Relay(index) => index,
             NodeId::Archive(index) => VOTER_COUNT + self.replica_count + index,
         }
     }
@@ -119,8 +129,9 @@ pub enum BasePort {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Proxies {
     pub ledger_to_ledger: bool,
+    /// Also covers the relays' links to the ledger.
     pub executor_to_ledger: bool,
-    /// Also covers the streams between executors.
+    /// Also covers the streams between executors, and the clients' links to relays.
     pub client_to_executor: bool,
     /// Covers the binary protocol, not HTTP.
     pub client_to_ledger: bool,
@@ -141,6 +152,7 @@ pub enum NodeId {
     Ledger(usize),
     Archive(usize),
     Executor(usize),
+    Relay(usize),
 }
 
 impl NodeId {
@@ -149,7 +161,7 @@ impl NodeId {
         match self {
             Self::Ledger(index) => Some(index),
             Self::Archive(index) => Some(usize::from(FIRST_ARCHIVE_INDEX) + index),
-            Self::Executor(_) => None,
+            Self::Executor(_) | Self::Relay(_) => None,
         }
     }
 }
@@ -160,6 +172,7 @@ impl fmt::Display for NodeId {
             Self::Ledger(index) => formatter.write_str(&format_ledger_name(index)),
             Self::Archive(index) => write!(formatter, "archive-{}", index + 1),
             Self::Executor(index) => write!(formatter, "executor-{}", index + 1),
+            Self::Relay(index) => write!(formatter, "relay-{}", index + 1),
         }
     }
 }
@@ -170,7 +183,7 @@ pub struct NodeInfo {
     #[serde(skip)]
     pub id: NodeId,
     pub name: String,
-    /// `ledger`, `replica`, `archive` or `executor`.
+    /// `ledger`, `replica`, `archive`, `executor` or `relay`.
     pub role: &'static str,
     /// The base URL.
     pub http: String,

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use leasehold_protocol::limits::VOTER_COUNT;
+use leasehold_protocol::wire::RelayStatus;
 use leasehold_protocol::{Answer, LeaseInfo, NodeRole, NodeStatus, Query};
-use leasehold_rpc::{NodeConnection, limit_duration};
+use leasehold_rpc::{NodeConnection, get_relay_status, limit_duration};
 
 use crate::{Cluster, NodeId};
 
@@ -22,6 +23,15 @@ impl Cluster {
     /// `node` is a ledger node. The request bypasses partitions.
     pub fn get_status(&self, node: NodeId) -> Result<NodeStatus> {
         let status = self.runtime.run_future(self.request_status(node, REQUEST_TIMEOUT));
+        status.with_context(|| format!("cannot get the status of {node}"))
+    }
+
+    /// `node` is a relay. The request bypasses partitions.
+    pub fn get_relay_status(&self, node: NodeId) -> Result<RelayStatus> {
+        let (connector, chain_id) = (self.connector.clone(), self.get_profile().chain_id);
+        let address = self.get_node(node).address.clone();
+        let request = async move { get_relay_status(&connector, &address, chain_id).await };
+        let status = self.runtime.run_future(limit_duration(REQUEST_TIMEOUT, request));
         status.with_context(|| format!("cannot get the status of {node}"))
     }
 
@@ -75,6 +85,15 @@ impl Cluster {
     pub(crate) fn wait_for_archives(&self, deadline: Instant) -> Result<()> {
         self.wait_during_start(deadline, || {
             self.list_archives().try_for_each(|node| self.check_history(node))
+        })
+    }
+
+    pub(crate) fn wait_for_relays(&self, deadline: Instant) -> Result<()> {
+        self.wait_during_start(deadline, || {
+            self.list_relays().try_for_each(|node| {
+                ensure!(self.get_relay_status(node)?.is_current, "{node} has no recent block");
+                Ok(())
+            })
         })
     }
 

@@ -46,6 +46,9 @@ pub struct LedgerConfig {
     /// All archives. An archive copies from the others, and a voter keeps its log for them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<ReplicaAddress>,
+    /// The address of each relay, which `/v1/voters` and the dashboard show.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<String>,
     /// For how long an archive keeps changes. The default is 7 days.
     #[serde(default, with = "optional_duration")]
     pub history_retention: Option<Duration>,
@@ -99,6 +102,7 @@ impl LedgerConfig {
             check_address(&format!("replicas[{index}].address"), &replica.address)?;
         }
         self.validate_archives()?;
+        crate::checks::check_addresses("relays", &self.relays)?;
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }

@@ -11,6 +11,7 @@ mod ledger;
 mod loader;
 pub mod optional_duration;
 mod profile;
+mod relay;
 mod writer;
 
 pub use checks::trim_label;
@@ -22,4 +23,5 @@ pub use leasehold_net::{ListenerLimits, PublicTlsFiles, TlsFiles};
 pub use ledger::{LedgerConfig, ReplicaAddress};
 pub use loader::*;
 pub use profile::*;
+pub use relay::*;
 pub use writer::*;

@@ -26,6 +26,9 @@ pub struct Profile {
     /// The client address of each archive.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<String>,
+    /// The address of each relay. With any, `join` with an observer's token uses no executor.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<String>,
     /// The base URL of each ledger node's HTTP API: the voters, the replicas, then the archives.
     #[serde(default)]
     pub http: Vec<String>,
@@ -42,6 +45,7 @@ impl Profile {
             profile.key.iter_mut().chain(&mut profile.ca).for_each(|file| resolve_path(path, file));
             check_voters("voters", &profile.voters)?;
             check_addresses("archives", &profile.archives)?;
+            check_addresses("relays", &profile.relays)?;
             check_addresses("replicas", &profile.replicas)
         })
     }

@@ -163,6 +163,22 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has fewer changes or blocks than its retention asks for."
 
+      - alert: LeaseholdRelaysNearlyFull
+        expr: >-
+          sum by (job) (leasehold_relay_spectators)
+          > 0.8 * sum by (job) (leasehold_relay_max_spectators and leasehold_relay_current == 1)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Spectators take over 80% of the connections of the relays that serve.
+
+      - alert: LeaseholdRelaysUnavailable
+        expr: count by (job) (up{job="leasehold", kind="relay"}) unless count by (job) (leasehold_relay_current == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No relay admits spectators, because each is down or gets no blocks.
+
       # A repair can take less than a scrape interval, so the counter keeps the alert for an hour.
       - alert: LeaseholdNodeDiverged
         expr: leasehold_ledger_diverged == 1 or increase(leasehold_ledger_divergences_total[1h]) > 0

@@ -182,3 +182,23 @@ tests:
           - { labels: '{alertname="LeaseholdArchiveBehind"}', value: 1 }
           - { labels: '{alertname="LeaseholdHistoryUnavailable"}', value: 1 }
           - { labels: '{alertname="LeaseholdHistoryShortened"}', value: 1 }
+
+  # Relay a fails at 2m, when b takes its spectators, and b gets no blocks from 10m on.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", instance="a", kind="relay"}', values: 1x23 0x200 }
+      - { series: 'leasehold_relay_current{job="leasehold", instance="a"}', values: 1x23 stale }
+      - { series: 'leasehold_relay_spectators{job="leasehold", instance="a"}', values: 45x23 stale }
+      - { series: 'leasehold_relay_max_spectators{job="leasehold", instance="a"}', values: 100x23 stale }
+      - { series: 'up{job="leasehold", instance="b", kind="relay"}', values: 1x224 }
+      - { series: 'leasehold_relay_current{job="leasehold", instance="b"}', values: 1x119 0x104 }
+      - { series: 'leasehold_relay_spectators{job="leasehold", instance="b"}', values: 45x23 90x200 }
+      - { series: 'leasehold_relay_max_spectators{job="leasehold", instance="b"}', values: 100x224 }
+    promql_expr_test:
+      - { expr: 'count by (alertname) (ALERTS{alertname=~".*Relays.*", alertstate="firing"})', eval_time: 1m50s, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertname=~".*Relays.*", alertstate="firing"})'
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="LeaseholdRelaysNearlyFull"}', value: 1 }]
+      - expr: 'count by (alertname) (ALERTS{alertname=~".*Relays.*", alertstate="firing"})'
+        eval_time: 13m
+        exp_samples: [{ labels: '{alertname="LeaseholdRelaysUnavailable"}', value: 1 }]

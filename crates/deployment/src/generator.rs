@@ -5,15 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use leasehold_config::{
-    CONFIG_VERSION, DEFAULT_EXECUTOR_CAPACITY_BYTES, ExecutorConfig, GenesisFile, LedgerConfig,
-    ListenerLimits, PUBLIC_FILE_MODE, Profile, PublicTlsFiles, ReplicaAddress, TlsFiles, save_toml,
-    write_file,
+    CONFIG_VERSION, DEFAULT_EXECUTOR_CAPACITY_BYTES, DEFAULT_RELAY_CONNECTIONS, ExecutorConfig,
+    GenesisFile, LedgerConfig, ListenerLimits, PUBLIC_FILE_MODE, Profile, PublicTlsFiles,
+    RelayConfig, ReplicaAddress, TlsFiles, save_toml, write_file,
 };
 use leasehold_net::NodeIdentity;
 use leasehold_protocol::LedgerKind;
 
-use crate::host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, join_address};
-use crate::templates::{self, Service};
+use crate::host_list::{ADMINISTRATOR, ExecutorHost, LedgerHost, READER, RelayHost, join_address};
+use crate::templates::{self, Service, ServiceKind};
 use crate::{CertificateAuthority, GENESIS_FILE, HostList, SIGNING_KEY_FILE};
 
 pub struct Generator<'a> {
@@ -31,6 +31,7 @@ impl Generator<'_> {
     pub fn write_files(&self) -> Result<()> {
         self.hosts.list_ledgers().try_for_each(|ledger| self.write_ledger(&ledger))?;
         self.hosts.executors.iter().try_for_each(|executor| self.write_executor(executor))?;
+        self.hosts.relays.iter().try_for_each(|relay| self.write_relay(relay))?;
         self.write_profiles()?;
         self.write_monitoring()?;
         Ok(write_file(&self.directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?)
@@ -39,7 +40,7 @@ impl Generator<'_> {
     fn write_ledger(&self, ledger: &LedgerHost<'_>) -> Result<()> {
         let (name, network) = (&ledger.name, &self.hosts.network);
         let directory = self.directory.join("nodes").join(name);
-        let service = Service { name, chain_id: self.genesis.chain_id, core_count: None };
+        let service = Service { name, chain_id: self.genesis.chain_id, kind: ServiceKind::Ledger };
         let config = LedgerConfig {
             version: CONFIG_VERSION,
             name: name.clone(),
@@ -55,6 +56,7 @@ impl Generator<'_> {
             voters: self.list_voters(network.client_port),
             replicas: self.list_replicas(LedgerKind::Replica),
             archives: self.list_replicas(LedgerKind::Archive),
+            relays: self.list_relays(),
             history_retention: self.hosts.history_retention,
             max_history_bytes: self.hosts.max_history_bytes.map(Into::into),
             block_retention: self.hosts.block_retention,
@@ -97,7 +99,8 @@ impl Generator<'_> {
     fn write_executor(&self, executor: &ExecutorHost) -> Result<()> {
         let ExecutorHost { name, host, region, zone, cores, capacity, capacity_bytes } = executor;
         let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
-        let service = Service { name, chain_id: self.genesis.chain_id, core_count: Some(*cores) };
+        let kind = ServiceKind::Executor { core_count: *cores };
+        let service = Service { name, chain_id: self.genesis.chain_id, kind };
         let config = ExecutorConfig {
             version: CONFIG_VERSION,
             name: name.clone(),
@@ -118,12 +121,37 @@ impl Generator<'_> {
             limits: ListenerLimits::default(),
         };
         save_toml(&directory.join("node.toml"), &config)?;
-        // Tells `manage` what a ledger node's genesis file does.
-        let GenesisFile { chain_id, generation, .. } = self.genesis;
-        let chain = format!("chain_id = \"{chain_id}\"\ngeneration = {generation}\n");
-        write_text(&directory.join("chain.toml"), &chain)?;
+        self.write_chain_file(&directory)?;
         write_endpoints(&directory, host, network.executor_http_port, cores.get())?;
         write_service(&directory, &service)
+    }
+
+    fn write_relay(&self, relay: &RelayHost) -> Result<()> {
+        let (name, host, chain_id) = (&relay.format_name(), &relay.host, self.genesis.chain_id);
+        let (directory, network) = (self.directory.join("nodes").join(name), &self.hosts.network);
+        let config = RelayConfig {
+            version: CONFIG_VERSION,
+            name: name.clone(),
+            chain_id,
+            listen: (network.listen, network.relay_port).into(),
+            advertised_address: join_address(host, network.relay_port),
+            http_listen: (network.listen, network.relay_http_port).into(),
+            voters: self.list_voters(network.client_port),
+            max_connections: relay.max_connections.map_or(DEFAULT_RELAY_CONNECTIONS, Into::into),
+            max_connections_per_host: ListenerLimits::default().max_connections_per_host,
+            tls: Some(self.write_tls_files(NodeIdentity::Relay, host, &directory)?),
+        };
+        save_toml(&directory.join("node.toml"), &config)?;
+        self.write_chain_file(&directory)?;
+        write_endpoints(&directory, host, network.relay_http_port, 1)?;
+        write_service(&directory, &Service { name, chain_id, kind: ServiceKind::Relay })
+    }
+
+    /// Tells `manage` what a ledger node's genesis file does.
+    fn write_chain_file(&self, directory: &Path) -> Result<()> {
+        let GenesisFile { chain_id, generation, .. } = self.genesis;
+        let chain = format!("chain_id = \"{chain_id}\"\ngeneration = {generation}\n");
+        write_text(&directory.join("chain.toml"), &chain)
     }
 
     fn write_profiles(&self) -> Result<()> {
@@ -139,6 +167,7 @@ impl Generator<'_> {
                 voters: self.list_voters(network.client_port),
                 replicas: self.list_addresses(LedgerKind::Replica, network.client_port),
                 archives: self.list_addresses(LedgerKind::Archive, network.client_port),
+                relays: self.list_relays(),
                 http: (hosts.list_ledgers())
                     .map(|node| format!("https://{}", join_address(node.host, network.http_port)))
                     .collect(),
@@ -179,6 +208,11 @@ impl Generator<'_> {
                 address: join_address(node.host, port),
             })
             .collect()
+    }
+
+    fn list_relays(&self) -> Vec<String> {
+        let port = self.hosts.network.relay_port;
+        self.hosts.relays.iter().map(|relay| join_address(&relay.host, port)).collect()
     }
 
     fn list_voters(&self, port: u16) -> Vec<String> {

@@ -40,6 +40,8 @@ pub struct HostList {
     pub max_unarchived_log_bytes: Option<u64>,
     #[serde(default, rename = "executor")]
     pub executors: Vec<ExecutorHost>,
+    #[serde(default, rename = "relay")]
+    pub relays: Vec<RelayHost>,
     #[serde(default, rename = "application")]
     pub applications: Vec<Application>,
     #[serde(default)]
@@ -101,6 +103,21 @@ pub struct ExecutorHost {
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct RelayHost {
+    /// Explicit, so that removing a relay does not rename the others.
+    pub number: NonZeroU16,
+    pub host: String,
+    pub max_connections: Option<std::num::NonZeroUsize>,
+}
+
+impl RelayHost {
+    pub fn format_name(&self) -> String {
+        format!("relay-{}", self.number)
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Application {
     pub name: String,
     pub prefixes: Vec<String>,
@@ -116,6 +133,8 @@ pub struct Network {
     /// These two are the first of one port per core.
     pub executor_port: u16,
     pub executor_http_port: u16,
+    pub relay_port: u16,
+    pub relay_http_port: u16,
 }
 
 impl Default for Network {
@@ -127,6 +146,8 @@ impl Default for Network {
             peer_port: 7200,
             executor_port: 7300,
             executor_http_port: 7600,
+            relay_port: 7050,
+            relay_http_port: 7150,
         }
     }
 }
@@ -196,7 +217,12 @@ impl HostList {
 
     pub fn list_hosts(&self) -> Vec<&str> {
         let executors = self.executors.iter().map(|executor| executor.host.as_str());
-        self.list_ledgers().map(|ledger| ledger.host.as_str()).chain(executors).collect()
+        let relays = self.relays.iter().map(|relay| relay.host.as_str());
+        self.list_ledgers()
+            .map(|ledger| ledger.host.as_str())
+            .chain(executors)
+            .chain(relays)
+            .collect()
     }
 
     /// Returns only the certificates of `public_ca`, because the text goes to every client.
@@ -234,8 +260,9 @@ impl HostList {
             (if kind == LedgerKind::Voter { key } else { key + ".host" }, host)
         });
         let executors = enumerate_keys(&self.executors, "executor", ".host", |entry| &entry.host);
+        let relays = enumerate_keys(&self.relays, "relay", ".host", |entry| &entry.host);
         // Two nodes of one kind on a host would need the same ports.
-        for group in [ledgers.collect(), executors] {
+        for group in [ledgers.collect(), executors, relays] {
             let mut earlier_hosts = HashSet::new();
             for (key, host) in group {
                 if leasehold_net::parse_server_name(&join_address(host, 1)).is_err() {
@@ -258,6 +285,11 @@ impl HostList {
                 let message = format!("an earlier {} has this number", kind.get_name_prefix());
                 return Err(InvalidKey::new(key + ".number", message));
             }
+        }
+        if let Some(index) = self.relays.iter().position(|relay| !names.insert(relay.format_name()))
+        {
+            let message = "an earlier relay has this number";
+            return Err(InvalidKey::new(format!("relay[{index}].number"), message));
         }
         let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
         let executors = enumerate_keys(&self.executors, "executor", ".name", |entry| &entry.name);
@@ -291,8 +323,13 @@ impl HostList {
             ("executor_port", network.executor_port, core_count),
             ("executor_http_port", network.executor_http_port, core_count),
         ];
+        let relay_ranges = [
+            ("relay_port", network.relay_port, 1),
+            ("relay_http_port", network.relay_http_port, 1),
+        ];
+        let relay_ranges = relay_ranges.into_iter().filter(|_| !self.relays.is_empty());
         let mut used_ports = HashSet::from([0]);
-        for (key, first, count) in ranges {
+        for (key, first, count) in ranges.into_iter().chain(relay_ranges) {
             let last = first.checked_add(count - 1);
             if !last.is_some_and(|last| (first..=last).all(|port| used_ports.insert(port))) {
                 let message = format!("the {count} ports from {first} are not valid and unused");

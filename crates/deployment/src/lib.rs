@@ -231,7 +231,8 @@ fn store_file(source: &Path, directory: &Path, kind: &str) -> Result<HashedFile>
 
 fn find_unlisted_nodes(hosts: &HostList, directory: &Path) -> Result<Vec<String>> {
     let executors = hosts.executors.iter().map(|executor| executor.name.clone());
-    let listed: Vec<_> = hosts.list_ledgers().map(|ledger| ledger.name).chain(executors).collect();
+    let others = executors.chain(hosts.relays.iter().map(host_list::RelayHost::format_name));
+    let listed: Vec<_> = hosts.list_ledgers().map(|ledger| ledger.name).chain(others).collect();
     let mut names = Vec::new();
     for entry in fs::read_dir(directory.join("nodes"))? {
         names.push(entry?.file_name().to_string_lossy().into_owned());

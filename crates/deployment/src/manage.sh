@@ -215,8 +215,8 @@ try_copy_last_principals() {
     exit_status=1
 }
 
-# Stops a voter only while the other four are current, and an executor host only while the other
-# hosts have capacity for its delegations.
+# Stops a voter only while the other four are current, and an executor host or a relay only while
+# the others have capacity for its delegations or its spectators.
 restart_node() {
     leasehold status --wait-until-safe "$name" --timeout 10m \
         --profile "$deployment/profiles/reader/profile.toml" >/dev/null
@@ -285,13 +285,13 @@ remove_node() {
     rm -r "${nodes:?}/$name"
 }
 
-# Prints the executor hosts before the ledger nodes.
+# Prints the executor hosts and the relays before the ledger nodes.
 order_for_stop() {
     for name; do is_ledger_node "$name" || echo "$name"; done
     for name; do ! is_ledger_node "$name" || echo "$name"; done
 }
 
-# Prints the replicas, the archives, the voters and the executor hosts, so that a faulty release harms least.
+# Prints the replicas, the archives, the voters and the other nodes, so that a faulty release harms least.
 order_for_upgrade() {
     for prefix in replica archive ledger; do
         for name; do case $name in "$prefix"-*) ! is_ledger_node "$name" || echo "$name" ;; esac done

@@ -18,8 +18,13 @@ const MAX_USER_NAME_BYTES: usize = 32;
 pub struct Service<'a> {
     pub name: &'a str,
     pub chain_id: ChainId,
-    /// `None` for a ledger node.
-    pub core_count: Option<NonZeroU16>,
+    pub kind: ServiceKind,
+}
+
+pub enum ServiceKind {
+    Ledger,
+    Executor { core_count: NonZeroU16 },
+    Relay,
 }
 
 impl Service<'_> {
@@ -40,12 +45,15 @@ impl Service<'_> {
 
     pub fn render_unit(&self) -> String {
         let (Self { name, chain_id, .. }, user) = (self, self.get_user_name());
-        let (subcommand, stop_timeout, restart_delay) = match self.core_count {
+        let (subcommand, stop_timeout, restart_delay) = match self.kind {
             // A drain waits through a ledger outage, and killing it rolls its delegations back. So
             // it has no timeout, and `manage kill` ends a process that hangs.
             // After a crash, its records stay locked until it runs again.
-            Some(core_count) => (format!("executor --per-core {core_count}"), "infinity", "100ms"),
-            None => ("ledger".to_owned(), "120", "1"),
+            ServiceKind::Executor { core_count } => {
+                (format!("executor --per-core {core_count}"), "infinity", "100ms")
+            }
+            ServiceKind::Ledger => ("ledger".to_owned(), "120", "1"),
+            ServiceKind::Relay => ("relay".to_owned(), "10", "100ms"),
         };
         format!(
             "[Unit]
@@ -102,6 +110,14 @@ pub fn render_prometheus_config(hosts: &HostList) -> String {
             let port = hosts.network.executor_http_port + index;
             targets += &render_target(&name, "executor", &executor.host, port);
         }
+    }
+    for relay in &hosts.relays {
+        targets += &render_target(
+            &relay.format_name(),
+            "relay",
+            &relay.host,
+            hosts.network.relay_http_port,
+        );
     }
     format!(
         "global:

@@ -16,6 +16,7 @@ pub enum NodeIdentity {
     /// A voter or a replica.
     Ledger(NodeIndex),
     Executor,
+    Relay,
 }
 
 impl NodeIdentity {
@@ -23,6 +24,7 @@ impl NodeIdentity {
         match self {
             Self::Ledger(index) => format!("index-{index}.ledger.{IDENTITY_DOMAIN}"),
             Self::Executor => format!("executor.{IDENTITY_DOMAIN}"),
+            Self::Relay => format!("relay.{IDENTITY_DOMAIN}"),
         }
     }
 

@@ -4,6 +4,7 @@
 //! [`ConnectionLimiter`], [`parse_server_name`] and the TLS configurations do not, so that the
 //! executor's own event loop follows the same rules.
 
+mod codec;
 mod connector;
 mod frame;
 mod handshake;
@@ -17,6 +18,7 @@ mod stream;
 mod tls;
 pub mod websocket;
 
+pub use codec::Codec;
 pub use connector::*;
 pub use frame::*;
 pub use handshake::*;

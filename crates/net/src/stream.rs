@@ -96,6 +96,24 @@ pub fn configure_socket<'a>(socket: impl Into<SockRef<'a>>) -> io::Result<()> {
     socket.set_tcp_keepalive(&keepalive)
 }
 
+/// Writes to a non-blocking socket, and returns the number of bytes written. If that is short, a
+/// writable event or an error will follow. The caller's process must ignore SIGPIPE, as a Rust program does.
+///
+/// It makes the system call directly. libc's is a cancellation point, which costs 2%.
+#[cfg(unix)]
+#[inline]
+pub fn write_bytes(socket: impl std::os::fd::AsFd, bytes: &[u8]) -> io::Result<usize> {
+    let mut length = 0;
+    while length < bytes.len() {
+        match rustix::net::send(&socket, &bytes[length..], rustix::net::SendFlags::empty()) {
+            Ok(written) => length += written,
+            Err(error) if length > 0 || error == rustix::io::Errno::WOULDBLOCK => break,
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(length)
+}
+
 impl AsyncRead for Stream {
     fn poll_read(
         mut self: Pin<&mut Self>,

@@ -70,6 +70,8 @@ fn wire_format_is_pinned() {
         .add_type::<LedgerResponse>("ledger response")
         .add_type::<ExecutorRequest>("executor request")
         .add_type::<ExecutorResponse>("executor response")
+        .add_type::<RelayRequest>("relay request")
+        .add_type::<RelayResponse>("relay response")
         .add_type::<StreamRecord>("stream record")
         .add_type::<Probe>("probe")
         .add_type::<Echo>("echo")

@@ -1,10 +1,13 @@
-//! A connection to one chosen ledger node, with one request at a time and no retries.
+//! A connection to one chosen ledger node or relay, with one request at a time and no retries.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use leasehold_net::{ClientConnection, Connector, FrameReader, Stream, write_frame};
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_messages, encode_value};
+use leasehold_protocol::wire::{
+    LedgerRequest, LedgerResponse, RelayRequest, RelayResponse, RelayStatus, decode_messages,
+    decode_value, encode_value,
+};
 use leasehold_protocol::{Answer, ChainId, Consistency, NodeStatus, Query};
 use tokio::io::{ReadHalf, WriteHalf};
 
@@ -66,6 +69,21 @@ impl NodeConnection {
             LedgerResponse::Answer { answer, .. } => Ok(answer),
             response => bail!("expected an answer, received {response:?}"),
         }
+    }
+}
+
+pub async fn get_relay_status(
+    connector: &Connector,
+    address: &str,
+    chain_id: ChainId,
+) -> Result<RelayStatus> {
+    let mut connection =
+        ClientConnection::open(connector.connect(address).await?, chain_id).await?;
+    write_frame(&mut connection.writer, &encode_value(&RelayRequest::Status)).await?;
+    let frame = connection.reader.read_frame().await?;
+    match decode_value(&frame.context("the relay closed the connection")?)? {
+        RelayResponse::Status(status) => Ok(*status),
+        response => bail!("expected a status, received {response:?}"),
     }
 }
 

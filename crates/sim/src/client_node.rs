@@ -99,7 +99,9 @@ impl ClientNode {
                 Action::Connect(id, peer) => {
                     let server = match peer {
                         Peer::Ledger(node) => node.into(),
-                        Peer::Executor { address, .. } => parse_address(&address),
+                        Peer::Executor { address, .. } | Peer::Relay(address) => {
+                            parse_address(&address)
+                        }
                     };
                     let connection = context.open_connection(self.process, server);
                     context.write_trace(self.process, format_args!("c{connection} to p{server}"));

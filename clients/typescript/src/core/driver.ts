@@ -356,7 +356,7 @@ export class Driver {
     }
   }
 
-  /** `peer` is the index of a ledger node, or the address of an executor. */
+  /** `peer` is the index of a ledger node, or the address of an executor or a relay. */
   #openSocket(id: number, peer: number | string): void {
     const { createSocket } = this.#options;
     const url = this.#socketUrls.getUrl(peer);

@@ -24,7 +24,7 @@ export class SocketUrls {
     this.#ledgerUrls = urls.map(String);
   }
 
-  /** `peer` is the index of a ledger node, or the address of an executor. */
+  /** `peer` is the index of a ledger node, or the address of an executor or a relay. */
   getUrl(peer: number | string): string {
     return typeof peer === "number"
       ? (this.#ledgerUrls[peer] ?? "")

@@ -10,6 +10,7 @@ mod output;
 mod programs;
 mod quotas;
 mod records;
+pub mod relays;
 mod replacement;
 mod status;
 mod tokens;

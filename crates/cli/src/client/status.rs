@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::Context;
 use super::output::{Failure, Result, format_optional, format_table, format_variant};
 use super::quotas::summarize_quotas;
+use super::relays::{Relay, format_relays, read_relays};
 
 /// A node that takes longer is shown as unreachable.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,7 +26,7 @@ const MAX_LAG_BLOCKS: u64 = 3;
 
 #[derive(Args)]
 pub struct StatusArguments {
-    /// Wait until this ledger node, executor or executor host is safe to restart, at most for --timeout.
+    /// Wait until this node or executor host is safe to restart, at most for --timeout.
     #[arg(long, value_name = "NAME")]
     wait_until_safe: Option<String>,
 }
@@ -40,6 +41,7 @@ struct ClusterStatus {
     disputed: bool,
     nodes: Vec<LedgerNode>,
     executors: Vec<Executor>,
+    relays: Vec<Relay>,
     groups: Vec<Group>,
     /// `None` if no node has recovered.
     quotas: Option<QuotasResponse>,
@@ -104,8 +106,8 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let addresses =
         [context.profile.list_ledger_addresses(), context.profile.archives.clone()].concat();
     let first_archive = client.get_node_count();
-    let results =
-        join_all((0..addresses.len() as NodeIndex).map(|node| client.get_status(node))).await;
+    let requests = (0..addresses.len() as NodeIndex).map(|node| client.get_status(node));
+    let (results, relays) = tokio::join!(join_all(requests), read_relays(&context.profile));
     if let (true, Err(error)) = (results.iter().all(|result| result.is_err()), &results[0]) {
         // A refusal, such as of another chain, says more than a timeout.
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
@@ -180,6 +182,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         disputed: is_disputed,
         nodes: nodes.collect(),
         executors: executors.collect(),
+        relays: relays.map_err(|error| Failure::new("invalid", error.to_string()))?,
         groups,
         quotas,
     })
@@ -241,7 +244,9 @@ impl ClusterStatus {
         let ledgers = (self.nodes.iter())
             .filter_map(|node| Some((&node.status.as_ref()?.name, node.safe_to_restart)));
         let executors = self.executors.iter().map(|node| (&node.name, node.safe_to_restart));
-        let matches = ledgers.chain(executors).filter(|(other, _)| *other == name);
+        let relays = (self.relays.iter())
+            .filter_map(|relay| Some((&relay.status.as_ref()?.name, relay.safe_to_restart)));
+        let matches = ledgers.chain(executors).chain(relays).filter(|(other, _)| *other == name);
         // `a-1` can name both a host and the first process of host `a`.
         matches.map(|(_, is_safe)| is_safe).chain(self.find_host_safety(name)).min()
     }
@@ -352,7 +357,7 @@ fn format_status(cluster: &ClusterStatus) -> String {
         "SAFE TO RESTART",
     ];
     format!(
-        "chain {} at height {}, led by {}\n{}{}\n\n{}\n\n{}{}",
+        "chain {} at height {}, led by {}\n{}{}\n\n{}\n\n{}{}{}",
         cluster.chain_id,
         cluster.height,
         cluster.leader.as_deref().unwrap_or("no node"),
@@ -360,6 +365,7 @@ fn format_status(cluster: &ClusterStatus) -> String {
         cluster.quotas.as_ref().map(summarize_quotas).unwrap_or_default(),
         format_table(["LEDGER NODE", "ADDRESS", "ROLE", "HEIGHT", "SAFE TO RESTART"], nodes),
         format_archives(cluster),
+        format_relays(&cluster.relays),
         format_table(executor_headings, executors),
     )
 }

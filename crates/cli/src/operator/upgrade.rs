@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::ProfileArguments;
 use super::nodes::connect_to_nodes;
+use crate::client::relays::read_relays;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,7 +40,15 @@ pub async fn run_upgrade_command(command: UpgradeCommand) -> Result<()> {
             if require_supported && !VersionRange::SUPPORTED.contains(report.active_version) {
                 bail!(VersionRange::SUPPORTED.create_mismatch_error(report.active_version));
             }
-            if json { print_json(&report) } else { print_table(&report) }
+            // A relay is a client of the other nodes, so its version does not decide a finalization.
+            let relays = read_relays(&profile.load_profile()?).await?.into_iter();
+            let relays = relays.map(|relay| match relay.status {
+                Some(status) => (status.name, Some(status.versions)),
+                None => (relay.address, None),
+            });
+            let nodes = report.nodes.iter().map(|node| (node.name.clone(), node.versions));
+            let nodes = Vec::from_iter(nodes.chain(relays));
+            if json { print_json(&report, &nodes) } else { print_table(&report, &nodes) }
         }
         UpgradeCommand::Finalize(profile) => {
             let report = fetch_report(&profile).await?;
@@ -78,20 +87,20 @@ async fn fetch_report(profile: &ProfileArguments) -> Result<VersionReport> {
     .context("cannot read the versions from the leader")
 }
 
-fn print_json(report: &VersionReport) {
-    let nodes = Vec::from_iter(report.nodes.iter().map(|node| {
-        let (min, max) = node.versions.map(|range| (range.min, range.max)).unzip();
-        json!({ "name": node.name, "min_version": min, "max_version": max })
+fn print_json(report: &VersionReport, nodes: &[(String, Option<VersionRange>)]) {
+    let nodes = Vec::from_iter(nodes.iter().map(|(name, versions)| {
+        let (min, max) = versions.map(|range| (range.min, range.max)).unzip();
+        json!({ "name": name, "min_version": min, "max_version": max })
     }));
     print_line!("{}", json!({ "active_version": report.active_version, "nodes": nodes }));
 }
 
-fn print_table(report: &VersionReport) {
+fn print_table(report: &VersionReport, nodes: &[(String, Option<VersionRange>)]) {
     print_line!("the active version is {}", report.active_version);
-    let width = report.nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
-    for node in &report.nodes {
-        let versions = node.versions.map_or("not connected".to_owned(), |range| range.to_string());
-        print_line!("{:width$}  {versions}", node.name);
+    let width = nodes.iter().map(|(name, _)| name.len()).max().unwrap_or(0);
+    for (name, versions) in nodes {
+        let versions = versions.map_or("not connected".to_owned(), |range| range.to_string());
+        print_line!("{name:width$}  {versions}");
     }
     let version = report.get_max_version();
     match report.check_support(version) {

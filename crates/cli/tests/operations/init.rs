@@ -67,6 +67,41 @@ fn generates_loadable_files_and_keeps_the_chain_and_keys_when_run_again() -> any
 }
 
 #[test]
+fn generates_relays_and_names_them_in_profiles() -> anyhow::Result<()> {
+    let relays = "[[relay]]\nnumber = 3\nhost = \"x.example\"\nmax_connections = 50000\n\
+                  [[relay]]\nnumber = 4\nhost = \"a.example\"\n";
+    let hosts = format!("{HOST_LIST}{relays}");
+    let directory = write_host_list(&hosts);
+    run_leasehold(directory.path(), "init").unwrap();
+    let deployment = directory.path().join("deployment");
+    let profile = Profile::load(&deployment.join("profiles/shop/profile.toml"))?;
+    assert_eq!(profile.relays, ["x.example:7050", "a.example:7050"]);
+    assert_eq!(
+        LedgerConfig::load(&deployment.join("nodes/ledger-1/node.toml"))?.relays,
+        profile.relays
+    );
+    for (name, expected) in [("relay-3", 50_000), ("relay-4", 16_384)] {
+        let node = deployment.join("nodes").join(name);
+        let config = leasehold_config::RelayConfig::load(&node.join("node.toml"))?;
+        assert_eq!((config.max_connections, &config.voters), (expected, &profile.voters));
+        config.tls.unwrap().load_server_config(None)?;
+        let unit = fs::read_to_string(node.join(format!("leasehold-{name}.service")))?;
+        assert!(unit.contains("leasehold relay --config"), "{unit}");
+    }
+    let targets = fs::read_to_string(deployment.join("monitoring/prometheus.yml"))?;
+    assert!(targets.contains("node: \"relay-3\", kind: relay"), "{targets}");
+
+    for (original, replacement, expected) in [
+        ("x.example", "a.example", "key `relay[1].host`: \"a.example\" is listed twice"),
+        ("number = 4", "number = 3", "key `relay[1].number`: an earlier relay has"),
+    ] {
+        let directory = write_host_list(&hosts.replace(original, replacement));
+        assert_failure(directory.path(), "init", expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn lists_archives_apart_from_replicas() -> anyhow::Result<()> {
     let nodes = "[[archive]]\nnumber = 2\nhost = \"x.example\"\n\
                  [[replica]]\nnumber = 2\nhost = \"r.example\"\n";

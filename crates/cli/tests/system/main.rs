@@ -30,6 +30,7 @@ mod programs;
 mod quotas;
 mod record_store;
 mod regions;
+mod relays;
 mod slow_links;
 mod stale_messages;
 mod standby;

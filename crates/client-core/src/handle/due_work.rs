@@ -47,6 +47,7 @@ impl Handle {
                 self.advance_recoverable(context, &info)
             }
             Phase::Locating { .. } => self.start_poll(context),
+            Phase::Relayed(_) => return self.advance_relayed(context),
             &Phase::Active { assignment, .. } => {
                 needs_tick = self.advance_active(context, assignment)
             }
@@ -62,6 +63,9 @@ impl Handle {
         match &self.phase {
             Phase::Active { channel, .. } if let Some(address) = channel.get_address() => {
                 environment.network.is_downloading(address.connection, environment.now)
+            }
+            Phase::Relayed(link) if let Some(connection) = link.connection => {
+                environment.network.is_downloading(connection, environment.now)
             }
             _ => ledger.nodes.is_downloading(environment),
         }

@@ -186,7 +186,7 @@ impl Handle {
         self.send_reads(context);
     }
 
-    fn report_failover(&mut self, environment: &mut Environment) {
+    pub(super) fn report_failover(&mut self, environment: &mut Environment) {
         let previous = std::mem::replace(&mut self.opened, self.started.clone());
         if let (Some(previous), Some(current)) = (previous, &self.opened)
             && previous.assignment.number == current.assignment.number
@@ -357,20 +357,10 @@ impl Handle {
         }
     }
 
-    fn accept_snapshot(&mut self, snapshot: Snapshot) -> State {
-        let Snapshot { sequence, keys, records: values, versions } = snapshot;
-        self.startup = Startup::Complete(Arc::new(keys.clone()));
+    pub(super) fn accept_snapshot(&mut self, snapshot: Snapshot) -> State {
+        self.startup = Startup::Complete(Arc::new(snapshot.keys.clone()));
         self.outcomes.pipeline.releases.clear();
-        let (delegation, is_committed) =
-            (self.outcomes.delegation, self.outcomes.is_committed(sequence));
-        State {
-            delegation,
-            sequence,
-            is_committed,
-            keys: keys.get_keys().clone(),
-            key_table: keys,
-            values,
-            versions,
-        }
+        let is_committed = self.outcomes.is_committed(snapshot.sequence);
+        State::from_snapshot(self.outcomes.delegation, snapshot, is_committed)
     }
 }

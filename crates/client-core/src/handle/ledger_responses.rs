@@ -139,7 +139,7 @@ impl Handle {
                     self.phase = Phase::Ended(Arc::new(info));
                 }
             }
-            (Phase::Delegating | Phase::Closed(_), _) => {}
+            (Phase::Delegating | Phase::Relayed(_) | Phase::Closed(_), _) => {}
         }
     }
 

@@ -13,6 +13,7 @@ use super::outcomes::{Outcomes, Recovery};
 use super::pipeline::Pipeline;
 use super::queue_delay::QueueDelays;
 use super::reads::Reads;
+use super::relayed::RelayLink;
 use super::requests::{Request, Requests};
 use super::slot::SlotHolder;
 use super::{Admission, Credential, Handle, Phase, Startup, Target};
@@ -85,7 +86,14 @@ impl Handle {
             options,
         };
         match (target, &handle.credential) {
-            (Target::Latest(number), _) => handle.start_locating(number, false),
+            (Target::Latest(number), credential) => {
+                match RelayLink::for_credential(context, credential) {
+                    Some(link) => {
+                        (handle.phase, handle.outcomes.delegation) = (Phase::Relayed(link), number);
+                    }
+                    None => handle.start_locating(number, false),
+                }
+            }
             (Target::Exact(number), _) => handle.start_locating(number, true),
             (Target::New(delegate), _) if handle.options.replays && delegate.program.is_some() => {
                 handle.close(context, leasehold_protocol::Error::program_replay().into());
@@ -180,6 +188,7 @@ impl Handle {
         if let Startup::Pending { is_creator: Some(true), .. } = self.startup {
             reason = reason.into_incomplete(self.outcomes.delegation);
         }
+        self.leave_relay(context);
         self.leave_channel(context, Channel::Finished);
         self.outcomes.reject_unapplied(&mut context.environment, &reason);
         self.phase = Phase::Closed(Box::new(reason.clone()));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use leasehold_protocol::wire::{ExecutorRequest, get_update_cost};
 use leasehold_protocol::{self as protocol, Recipients, SlotIndex, check_message_size};
 
-use super::Handle;
+use super::{Handle, Phase};
 use crate::core::Context;
 use crate::{CallResult, Error, Event, Result};
 
@@ -24,6 +24,10 @@ impl Handle {
     ) -> Result<()> {
         self.check_admission()?;
         check_message_size(payload)?;
+        if let Phase::Relayed(_) = self.phase {
+            let reason = "the token does not allow messages".to_owned();
+            return Err(protocol::Error::Unauthorized(reason).into());
+        }
         let channel = self.phase.get_open_channel().ok_or_else(create_channel_error)?;
         if self.unanswered_message_count == MAX_UNANSWERED_MESSAGES {
             let reason = "the handle has too many unanswered messages".to_owned();

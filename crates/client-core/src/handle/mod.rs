@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! Delegating ──▶ Locating ──▶ Active(channel) ◀──▶ Ended      any phase ──▶ Closed
+//! Relayed
 //! ```
 //!
 //! This file has the state and the application's calls. The other inputs are `executor_responses`,
@@ -22,6 +23,7 @@ mod pipeline;
 mod queue_delay;
 mod reads;
 mod recoverable;
+mod relayed;
 mod renewal;
 mod requests;
 mod slot;
@@ -81,6 +83,8 @@ enum Phase {
     },
     /// Every transaction that the delegation committed has been reported.
     Ended(Arc<DelegationInfo>),
+    /// A relay follows the delegation for this handle.
+    Relayed(Box<relayed::RelayLink>),
     Closed(Box<Error>),
 }
 
@@ -263,6 +267,7 @@ impl Handle {
     /// Leaves the channel permanently, so that the slot's next holder needs no new epoch. The
     /// ledger's slot count then no longer decides a transaction that is in flight.
     pub fn release_channel(&mut self, context: &mut Context) {
+        self.leave_relay(context);
         let Phase::Active { channel, .. } = &mut self.phase else { return };
         if let Channel::Open(OpenChannel { address, .. }) = *channel {
             let link = &mut context.executors.links[address.connection];
@@ -303,7 +308,10 @@ impl Handle {
     }
 
     pub fn get_standby(&self) -> Option<&str> {
-        self.known_group.get_standby()
+        match &self.phase {
+            Phase::Relayed(link) => link.standby.as_deref(),
+            _ => self.known_group.get_standby(),
+        }
     }
 
     pub fn is_member(&self, group: GroupId) -> bool {
@@ -371,6 +379,8 @@ impl Handle {
             && !self.outcomes.is_recovering()
         {
             self.reads.send_reads(context, channel);
+        } else if let Some(connection) = self.phase.get_open_relay() {
+            context.environment.network.send(connection, &protocol::wire::RelayRequest::Read);
         }
     }
 }

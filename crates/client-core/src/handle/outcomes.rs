@@ -56,7 +56,7 @@ pub(super) struct Outcomes {
     committed_sequence: Option<Sequence>,
     pub recovery: Recovery,
     pub replay_base: ReplayBase,
-    last_ended: DelegationNumber,
+    pub last_ended: DelegationNumber,
     /// `None` until a subscribed handle has opened.
     pub subscriber: Option<UpdatePosition>,
 }

@@ -2,7 +2,7 @@
 //! new one, so a bad token costs nothing.
 
 use bytes::Bytes;
-use leasehold_protocol::wire::ExecutorRequest;
+use leasehold_protocol::wire::{ExecutorRequest, RelayRequest};
 use leasehold_protocol::{self as protocol, Token};
 
 use super::{Credential, Handle};
@@ -33,7 +33,7 @@ impl Handle {
         let replaced = std::mem::replace(current, token);
         let previous = self.renewal.take().map_or(replaced, |renewal| renewal.previous);
         self.renewal = Some(Renewal { previous, is_awaited: true, is_in_open: false });
-        match self.phase.has_open_channel() {
+        match self.phase.has_open_channel() || self.phase.get_open_relay().is_some() {
             true => self.send_renewal(context),
             false => self.answer_renewal(context, Ok(())),
         }
@@ -43,12 +43,17 @@ impl Handle {
     /// Follows `Opened`, since the token may have changed after the `Open` was sent.
     pub(super) fn send_renewal(&mut self, context: &mut Context) {
         self.renewal.take_if(|renewal| renewal.is_in_open);
-        if let (Some(renewal), Credential::Token(token), Some(open)) =
-            (&mut self.renewal, &self.credential, self.phase.get_open_channel())
-        {
+        let (Some(renewal), Credential::Token(token)) = (&mut self.renewal, &self.credential)
+        else {
+            return;
+        };
+        if let Some(open) = self.phase.get_open_channel() {
             renewal.is_awaited = true;
             let (channel, token) = (open.address.channel, token.clone());
             open.send_request(context, &ExecutorRequest::RenewToken { channel, token });
+        } else if let Some(connection) = self.phase.get_open_relay() {
+            renewal.is_awaited = true;
+            context.environment.network.send(connection, &RelayRequest::RenewToken(token.clone()));
         }
     }
 

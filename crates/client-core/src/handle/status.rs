@@ -57,6 +57,10 @@ impl Handle {
             }
             _ => return,
         };
+        self.set_connection_state(context, state);
+    }
+
+    pub(super) fn set_connection_state(&mut self, context: &mut Context, state: ConnectionState) {
         if std::mem::replace(&mut self.connection_state, state) != state {
             self.outcomes.emit_event(&mut context.environment, Event::Connection(state));
         }
@@ -76,14 +80,16 @@ impl Handle {
             Phase::Active { assignment, .. } => {
                 context.executors.get_last_failure(assignment.lease)
             }
+            Phase::Relayed(link) => link.last_failure.as_deref(),
             _ => None,
         };
+        let server =
+            if matches!(self.phase, Phase::Relayed(_)) { "a relay" } else { "its executor" };
         let cause = describe_cause(failure.or(context.ledger.nodes.get_last_failure()));
         let (number, timeout_ms) =
             (self.outcomes.delegation, self.options.get_open_timeout().as_millis() as u64);
-        let message = format!(
-            "delegation {number} did not open on its executor within {timeout_ms} ms{cause}"
-        );
+        let message =
+            format!("delegation {number} did not open on {server} within {timeout_ms} ms{cause}");
         match self.startup {
             // It becomes `Incomplete`, which tells the SDK that this call has paid the fees.
             Startup::Pending { is_creator: Some(true), .. } => Error::Refused(Unavailable(message)),

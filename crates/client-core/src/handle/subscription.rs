@@ -49,7 +49,7 @@ impl Handle {
         }
     }
 
-    fn report_update(&mut self, environment: &mut Environment, entry: &UpdateEntry<'_>) {
+    pub(super) fn report_update(&mut self, environment: &mut Environment, entry: &UpdateEntry<'_>) {
         let Startup::Complete(keys) = &self.startup else { return };
         let (mut writer, mut tick, mut addition) = (None, None, None);
         match entry.cause {

@@ -289,6 +289,7 @@ impl Fixture {
         let mut rest = &output[..];
         while let Some(payload) = take_frame(&mut rest, usize::MAX).unwrap() {
             match self.peers[&connection] {
+                Peer::Relay(_) => panic!("the fixture has no relay"),
                 Peer::Executor { .. } if self.is_silent(connection) => {}
                 ref peer if self.established.insert(connection) => {
                     let mut hello = Hello::decode(payload, CHAIN_ID).unwrap();

@@ -37,7 +37,7 @@ impl Connections {
                 self.ids.insert(connection, self.last_id);
                 let peer = match peer {
                     Peer::Ledger(node) => node.to_value(),
-                    Peer::Executor { address, .. } => address.to_value(),
+                    Peer::Executor { address, .. } | Peer::Relay(address) => address.to_value(),
                 };
                 Event::with_value(EventKind::Connect, self.last_id, peer)
             }
@@ -81,7 +81,8 @@ fn to_time(now_ms: f64) -> Time {
 
 /// Creates a client that does no I/O. `now_ms` is a reading of a monotonic clock. It takes ownership
 /// of `options`, a map with `chain_id`, `node_count`, a `seed` of 32 random bytes, and optionally
-/// `key`, `token`, `timeout_ms` and the `archive_count` of further nodes. Returns null after an error.
+/// `key`, `token`, `timeout_ms`, the `archive_count` of further nodes, and the addresses of `relays`.
+/// Returns null after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_hosted_client(
     options: Option<Box<Value>>,
@@ -98,6 +99,8 @@ pub extern "C" fn leasehold_create_hosted_client(
             seed: options.take("seed")?,
         };
         let host = Host::new(config, to_time(now_ms))?;
+        let relays = options.take_or("relays", Vec::new())?;
+        host.update_core(|core, _| core.set_relays(relays));
         let client = host.create_client();
         let (connections, ids) = Default::default();
         let connections = Connections { host, last_id: 0, connections, ids };

@@ -8,8 +8,8 @@ use crate::value::Value;
 
 /// Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
 /// map with the path of a `profile`. Instead, it may have a profile's `chain_id` and `voters`, and
-/// optionally its `replicas`, its `archives` and the path of its `ca`. `key`, `token` and `timeout_ms` are optional with both.
-/// Returns null after an error.
+/// optionally its `replicas`, `archives` and `relays`, and the path of its `ca`. `key`, `token` and
+/// `timeout_ms` are optional with both. Returns null after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_client(options: Option<Box<Value>>) -> Option<Box<Client>> {
     Client::create(options, |options| {
@@ -70,6 +70,7 @@ fn read_profile(options: &mut Arguments) -> Result<Profile> {
         voters: options.take("voters")?,
         replicas: options.take_or("replicas", Vec::new())?,
         archives: options.take_or("archives", Vec::new())?,
+        relays: options.take_or("relays", Vec::new())?,
         http: Vec::new(),
     })
 }

@@ -79,6 +79,7 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
             Sockets { driver, runtime, connector, ledger_addresses, tasks, received_bytes: 0 };
         Driver::new(config, Platform::Native(sockets), read_clock())
     });
+    driver.update_core(|core, _| core.set_relays(profile.relays.clone()));
     runtime.spawn(run_timer(Arc::downgrade(&driver)));
     Ok(driver)
 }
@@ -131,7 +132,7 @@ impl Sockets {
     fn start_task(&mut self, id: ConnectionId, peer: Peer) {
         let address = match peer {
             Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
-            Peer::Executor { address, .. } => address,
+            Peer::Executor { address, .. } | Peer::Relay(address) => address,
         };
         let final_output = FinalOutput::default();
         let (driver, connector) = (self.driver.clone(), self.connector.clone());

@@ -6,10 +6,8 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use leasehold_net::{Codec, write_bytes};
 use mio::net::TcpStream;
-
-use super::client::write_bytes;
-use super::codec::Codec;
 
 thread_local! {
     static LENT_OUTPUTS: RefCell<Vec<StreamOutput>> = const { RefCell::new(Vec::new()) };

@@ -6,18 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_net::{
-    ConnectionPermit, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT, MIN_FRAME_BYTES_PER_S,
-    compute_frame_extension,
+    Codec, ConnectionPermit, FRAME_TIMEOUT, HANDSHAKE_TIMEOUT, MIN_FRAME_BYTES_PER_S,
+    compute_frame_extension, write_bytes,
 };
 use leasehold_os::read_clock;
 use leasehold_protocol::prefetch::prefetch_address;
 use leasehold_protocol::wire::{ExecutorResponse, Hello, append_value};
 use leasehold_protocol::{ChainId, Error, Time};
 use mio::net::TcpStream;
-use rustix::io::Errno;
 
 use super::busy_notices::StreamOutput;
-use super::codec::Codec;
 use super::congestion::CongestionMeter;
 use super::write_thread::{MAX_WRITE_BYTES, WriteThread};
 use crate::engine::{ConnectionId, Engine};
@@ -304,22 +302,7 @@ impl Client {
     }
 }
 
-// These two make the system calls directly. libc's are cancellation points, which costs 2%.
-
+/// Makes the system call directly, as `write_bytes` does.
 fn read_bytes(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<usize> {
     Ok(rustix::net::recv(socket, buffer, rustix::net::RecvFlags::empty())?.0)
-}
-
-/// Returns the number of bytes written. If it is short, a writable event or an error will follow.
-pub(super) fn write_bytes(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
-    let mut length = 0;
-    while length < bytes.len() {
-        // Rust's runtime ignores SIGPIPE.
-        match rustix::net::send(socket, &bytes[length..], rustix::net::SendFlags::empty()) {
-            Ok(written) => length += written,
-            Err(error) if length > 0 || error == Errno::WOULDBLOCK => break,
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(length)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leasehold_config::ExecutorConfig;
 use leasehold_net::rustls::ServerConfig;
-use leasehold_net::{ConnectionLimiter, bind_socket, configure_socket};
+use leasehold_net::{Codec, ConnectionLimiter, bind_socket, configure_socket};
 use leasehold_os::read_clock;
 use leasehold_protocol::Time;
 use leasehold_protocol::prefetch::prefetch_memory;
@@ -21,7 +21,6 @@ use tokio::sync::mpsc;
 use super::Event;
 use super::busy_notices;
 use super::client::{Client, Context};
-use super::codec::Codec;
 use super::compiler::Compiler;
 use super::datagrams::{DATAGRAM_TOKEN, Datagrams};
 use super::lease_file::LeaseFile;

@@ -6,7 +6,6 @@
 
 mod busy_notices;
 mod client;
-mod codec;
 mod compiler;
 mod congestion;
 mod datagrams;

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use leasehold_net::rustls::ClientConfig;
 use leasehold_net::rustls::pki_types::ServerName;
-use leasehold_net::{Connector, NodeIdentity, configure_socket, parse_server_name};
+use leasehold_net::{
+    Codec, Connector, NodeIdentity, configure_socket, parse_server_name, write_bytes,
+};
 use leasehold_protocol::wire::Hello;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -18,8 +20,7 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use super::busy_notices::StreamOutput;
-use super::client::{Context, write_bytes};
-use super::codec::Codec;
+use super::client::Context;
 use super::{Event, EventSender};
 use crate::engine::{StreamAction, StreamId};
 

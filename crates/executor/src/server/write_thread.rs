@@ -9,10 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
+use leasehold_net::write_bytes;
 use mio::Waker;
 use mio::net::TcpStream;
-
-use super::client::write_bytes;
 
 const WRITES_PER_BATCH: usize = 16;
 /// Beyond these, the loop writes by itself. So the two threads share the work, and this thread

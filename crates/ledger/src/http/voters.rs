@@ -6,11 +6,11 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::State;
 use futures_util::future::join_all;
-use leasehold_api::{Voter, VotersResponse};
+use leasehold_api::{Relay, Voter, VotersResponse};
 use leasehold_net::{Connector, NodeIdentity};
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, NodeIndex};
-use leasehold_rpc::NodeConnection;
+use leasehold_rpc::{NodeConnection, get_relay_status};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -35,7 +35,7 @@ impl VoterCache {
     }
 }
 
-/// Gets each voter's and each replica's own status
+/// Gets the own status of each voter, replica, archive and relay
 #[utoipa::path(get, path = "/v1/voters", tag = "node",
     responses((status = OK, description = "What each voter told this node", body = VotersResponse)))]
 pub(super) async fn list_voters(
@@ -57,13 +57,16 @@ pub(super) async fn list_voters(
             .map(|replica| (replica.index, replica.address.as_str()));
         let nodes = (0..).zip(config.voters.iter().map(String::as_str)).chain(replicas);
         let connect = |(index, address)| connect_to_voter(&connector, index, address, chain_id);
-        let connections = join_all(nodes.clone().map(connect)).await;
+        let relays = config.relays.iter().map(|address| query_relay(&connector, address, chain_id));
+        let (connections, relays) =
+            tokio::join!(join_all(nodes.clone().map(connect)), join_all(relays));
         // The queries start together, so a node that does not connect ages no other's answer.
         let start_time = Instant::now();
         let query = |((index, address), connection)| query_voter(index, address, connection);
         let mut voters = join_all(nodes.zip(connections).map(query)).await;
         let archives = voters.split_off(VOTER_COUNT + config.replicas.len());
-        let response = VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters, archives };
+        let response =
+            VotersResponse { replicas: voters.split_off(VOTER_COUNT), voters, archives, relays };
         server.respond_with(&cache.insert((start_time, response)).1)
     });
     refresh.await.expect("the task does not panic")
@@ -90,6 +93,11 @@ async fn query_voter(
     let result = async { run_with_timeout(STATUS_TIMEOUT, connection?.get_status()).await }.await;
     let status = result.as_ref().ok().map(Into::into);
     Voter { index, address: address.to_owned(), status, error: result.err() }
+}
+
+async fn query_relay(connector: &Connector, address: &str, chain_id: ChainId) -> Relay {
+    let status = run_with_timeout(CONNECT_TIMEOUT, get_relay_status(connector, address, chain_id));
+    Relay { address: address.to_owned(), status: status.await.ok().map(Into::into) }
 }
 
 async fn run_with_timeout<T>(

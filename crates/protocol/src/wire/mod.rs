@@ -9,6 +9,7 @@
 mod executor;
 mod ledger;
 mod probe;
+mod relay;
 mod stream;
 
 use std::ops::RangeInclusive;
@@ -16,6 +17,7 @@ use std::ops::RangeInclusive;
 pub use executor::*;
 pub use ledger::*;
 pub use probe::*;
+pub use relay::*;
 use serde::{Deserialize, Serialize};
 pub use stream::*;
 

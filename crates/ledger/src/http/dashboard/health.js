@@ -95,7 +95,7 @@ export function findStaleCause({ status, voters }, ageMs) {
 }
 
 /** A problem is a level and a sentence. */
-export function* iterateNodeProblems({ voters, replicas, archives }) {
+export function* iterateNodeProblems({ voters, replicas, archives, relays }) {
   const describeProblems = (nodes) =>
     nodes.flatMap((node) => {
       const problem = findNodeProblem(node, voters);
@@ -116,6 +116,24 @@ export function* iterateNodeProblems({ voters, replicas, archives }) {
   const withGaps = archives.filter(({ status }) => status?.archive?.has_gap).map(formatNodeName);
   if (withGaps.length > 0)
     yield ["warning", `History is shorter than its retention: ${listNames(withGaps)}.`];
+  const relayProblems = relays.flatMap((relay) => {
+    const problem = findRelayProblem(relay);
+    return problem ? [`relay ${relay.address} is ${problem}`] : [];
+  });
+  if (relayProblems.length > 0) {
+    const isTotal = relayProblems.length === relays.length;
+    yield [
+      isTotal ? "critical" : "warning",
+      `${isTotal ? "No relay admits" : "Not every relay admits"} spectators: ${listNames(relayProblems)}.`,
+    ];
+  }
+}
+
+/** Returns what keeps a relay from admitting a spectator, or null. */
+export function findRelayProblem({ status }) {
+  if (!status) return "unreachable";
+  if (!status.is_current) return "without blocks";
+  return status.spectator_count >= status.max_spectators ? "full" : null;
 }
 
 export function* iterateChainProblems(chain) {

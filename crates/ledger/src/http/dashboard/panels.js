@@ -26,6 +26,7 @@ import {
 import {
   findLeader,
   findNodeProblem,
+  findRelayProblem,
   formatNodeName,
   getQuotaLevel,
   getQuotaUse,
@@ -45,7 +46,7 @@ function createShortTable(headings, items, createRow, emptyText) {
   ];
 }
 
-export function renderNodes({ status, voters, replicas, archives }) {
+export function renderNodes({ status, voters, replicas, archives, relays }) {
   updateElement("node", `${status.name} · ${status.role} · term ${status.term}`);
   const leader = findLeader(voters);
   updateElement("leader", leader?.name ?? "none");
@@ -73,6 +74,21 @@ export function renderNodes({ status, voters, replicas, archives }) {
     ...createRows(archives, "archive"),
   ];
   updateElement("voters", createTable(["Node", "State", "Height", "Address"], rows));
+  const headings = ["Relay", "State", "Spectators", "Address"];
+  updateElement("relays", relays.length > 0 && createTable(headings, relays.map(createRelayRow)));
+}
+
+function createRelayRow({ address, status }) {
+  const problem = findRelayProblem({ status });
+  return [
+    address,
+    status?.name ?? "–",
+    problem ? createBadge("critical", problem) : createBadge("good", "serving"),
+    status
+      ? `${formatCount(status.spectator_count)} of ${formatCount(status.max_spectators)}`
+      : "–",
+    address,
+  ];
 }
 
 export function renderChain(chain) {

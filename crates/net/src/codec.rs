@@ -3,22 +3,21 @@
 use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
-use leasehold_net::rustls::pki_types::ServerName;
-use leasehold_net::rustls::{
-    ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection,
-};
-use leasehold_net::websocket::{Decoded, MessageDecoder, append_close_frame, wrap_in_messages};
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{append_frame, take_frame};
 use leasehold_protocol::{Error, check_limit};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
+
+use crate::websocket::{Decoded, MessageDecoder, append_close_frame, wrap_in_messages};
 
 /// As a frame header, these bytes would be a length above the limit.
 const HTTP_PREFIX: &[u8; 4] = b"GET ";
 const MAX_UPGRADE_BYTES: usize = 16 * 1024;
 const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\n\
-    This port serves the Leasehold executor protocol, directly or over WebSocket.\n";
+    This port serves the Leasehold binary protocol, directly or over WebSocket.\n";
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 4 * 1024;
 
@@ -34,7 +33,7 @@ enum Framing {
 }
 
 #[derive(Default)]
-pub(super) struct Codec {
+pub struct Codec {
     tls: Option<Box<Connection>>,
     framing: Framing,
     /// Plaintext of an incomplete frame or upgrade request.
@@ -67,7 +66,7 @@ impl Codec {
     pub fn check_peer_host(&self, host: &ServerName<'_>) -> io::Result<()> {
         let Some(session) = &self.tls else { return Ok(()) };
         let certificate = session.peer_certificates().and_then(<[_]>::first);
-        leasehold_net::check_certificate_name(certificate.ok_or(io::ErrorKind::InvalidData)?, host)
+        crate::check_certificate_name(certificate.ok_or(io::ErrorKind::InvalidData)?, host)
     }
 
     pub fn has_partial_payload(&self) -> bool {

@@ -1,0 +1,276 @@
+//! A handle that observes through a relay. It turns the relay's responses into the events that a
+//! handle on the executor reports, and sends nothing to the ledger or to an executor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leasehold_protocol::wire::{ObserverStart, RelayRequest, RelayResponse, Snapshot, Watermark};
+use leasehold_protocol::{
+    self as protocol, Access, DelegationInfo, DelegationNumber, Height, Sequence, Token,
+    UpdatePosition,
+};
+use rand::Rng;
+
+use super::{Credential, Handle, Phase, Startup};
+use crate::backoff::{Backoff, Schedule};
+use crate::core::Context;
+use crate::{Conflict, ConnectionId, ConnectionState, Error, Event, Records, State};
+
+/// The delay after every relay has failed in turn.
+const RETRY_SCHEDULE: Schedule =
+    Schedule { initial: Duration::from_millis(100), max: Duration::from_secs(1) };
+
+#[derive(Default)]
+pub(super) struct RelayLink {
+    pub connection: Option<ConnectionId>,
+    /// The relay has answered the last `Observe` with `Opened`.
+    is_open: bool,
+    /// With `failure_count`, selects the relay. It is random, which spreads the spectators.
+    first_index: usize,
+    /// The failed connections since the last `Opened`.
+    failure_count: usize,
+    backoff: Backoff,
+    pub last_failure: Option<String>,
+    /// That of the last `Opened`.
+    opened_position: Option<UpdatePosition>,
+    /// The last delegations whose end and whose rollback were reported.
+    ended: Option<DelegationNumber>,
+    rolled_back: Option<DelegationNumber>,
+    /// The position after which an end has reported dropped updates.
+    gap_position: Option<UpdatePosition>,
+    pub standby: Option<String>,
+}
+
+impl RelayLink {
+    /// Returns `None` unless `credential` is an observer's token, and the client has relays.
+    pub fn for_credential(context: &mut Context, credential: &Credential) -> Option<Box<Self>> {
+        let Credential::Token(encoding) = credential else { return None };
+        let is_observer = |token: Token| matches!(token.access, Access::Observer { .. });
+        (!context.relays.addresses.is_empty()
+            && Token::decode_unverified(encoding).is_ok_and(is_observer))
+        .then(|| {
+            let first_index = context.environment.random.random::<u16>().into();
+            Box::new(Self { first_index, ..Self::default() })
+        })
+    }
+}
+
+impl Phase {
+    pub(super) fn get_open_relay(&self) -> Option<ConnectionId> {
+        let Self::Relayed(link) = self else { return None };
+        link.connection.filter(|_| link.is_open)
+    }
+}
+
+impl Handle {
+    /// Returns whether the handle needs this call again on the next tick.
+    pub(super) fn advance_relayed(&mut self, context: &mut Context) -> bool {
+        let Phase::Relayed(link) = &mut self.phase else { return false };
+        let needs_tick = !link.is_open;
+        if self.admission.get_close_reason().is_some() {
+            self.advance_closing(context);
+        } else if link.connection.is_none() && link.backoff.is_due(context.environment.now) {
+            let Context { relays, environment, .. } = context;
+            let index = link.first_index + link.failure_count;
+            let round = link.failure_count / relays.addresses.len();
+            link.connection =
+                Some(relays.connect_handle(environment, self.outcomes.handle, (index, round)));
+            self.send_observe(context);
+        }
+        needs_tick
+    }
+
+    fn send_observe(&mut self, context: &mut Context) {
+        let (Phase::Relayed(link), Credential::Token(token)) = (&mut self.phase, &self.credential)
+        else {
+            return;
+        };
+        let Some(connection) = link.connection else { return };
+        link.is_open = false;
+        self.renewal.iter_mut().for_each(|renewal| renewal.is_in_open = true);
+        let successor = DelegationNumber(link.ended.map_or(0, |number| number.0 + 1));
+        let start = ObserverStart {
+            min_delegation: successor.max(self.outcomes.delegation),
+            position: self.outcomes.subscriber.or(link.opened_position),
+            is_subscribed: self.options.is_subscribed,
+        };
+        context
+            .environment
+            .network
+            .send(connection, &RelayRequest::Observe { token: token.clone(), start });
+    }
+
+    pub(super) fn leave_relay(&mut self, context: &mut Context) {
+        let Phase::Relayed(link) = &mut self.phase else { return };
+        link.is_open = false;
+        if let Some(connection) = link.connection.take() {
+            context.relays.disconnect(&mut context.environment.network, connection);
+        }
+    }
+
+    /// Takes the next relay.
+    pub fn fail_relay(&mut self, context: &mut Context, reason: String) {
+        self.leave_relay(context);
+        self.answer_renewal(context, Ok(()));
+        let Phase::Relayed(link) = &mut self.phase else { return };
+        link.last_failure = Some(reason);
+        link.failure_count += 1;
+        if link.failure_count.is_multiple_of(context.relays.addresses.len()) {
+            link.backoff.start_delay(&mut context.environment, RETRY_SCHEDULE, 0);
+        }
+        self.set_relayed_state(context, ConnectionState::Reconnecting);
+        context.environment.ready.push(self.outcomes.handle);
+    }
+
+    pub fn handle_relay_response(&mut self, context: &mut Context, response: RelayResponse<'_>) {
+        let Phase::Relayed(link) = &mut self.phase else { return };
+        let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
+        match response {
+            // Another relay's tail may have updates of a delegation that has been rolled back.
+            RelayResponse::Update(update)
+                if outcomes.subscriber.map(|position| position.delegation) > link.ended =>
+            {
+                self.report_failover(environment);
+                self.report_update(environment, &update);
+            }
+            RelayResponse::Committed { sequence, height } => {
+                self.report_relayed_commit(context, sequence, height);
+            }
+            RelayResponse::Message { writer, payload } => {
+                let payload = bytes::Bytes::copy_from_slice(payload);
+                outcomes.emit_event(environment, Event::Message { writer, payload });
+            }
+            RelayResponse::Started { assignment, executor } => {
+                outcomes.delegation = assignment.number;
+                self.report_start(context, assignment, executor);
+            }
+            RelayResponse::Opened { snapshot, is_committed } => {
+                self.handle_relayed_open(context, *snapshot, is_committed);
+            }
+            RelayResponse::Snapshot { snapshot, is_committed } if link.is_open => {
+                let state = State { is_committed, ..self.accept_snapshot(*snapshot) };
+                self.answer_relayed_reads(context, &Arc::new(state));
+            }
+            RelayResponse::Condition { state, standby } => {
+                if link.standby != standby {
+                    link.standby.clone_from(&standby);
+                    outcomes.emit_event(environment, Event::Standby(standby));
+                }
+                self.set_relayed_state(context, state);
+            }
+            RelayResponse::Ended { info, has_dropped_updates } => {
+                self.handle_relayed_end(context, *info, has_dropped_updates);
+            }
+            RelayResponse::RolledBack { delegation, snapshot }
+                if Some(delegation) > link.rolled_back =>
+            {
+                link.rolled_back = Some(delegation);
+                outcomes.last_ended = delegation;
+                let state = State::from_snapshot(delegation, *snapshot, true);
+                outcomes.report_rollback(environment, state);
+            }
+            RelayResponse::Interrupted => {
+                self.answer_renewal(context, Ok(()));
+                self.send_observe(context);
+            }
+            RelayResponse::TokenRenewed(error) if link.is_open => {
+                self.complete_renewal(context, error.map(|error| *error));
+            }
+            RelayResponse::Refused(error) => self.handle_relay_refusal(context, *error),
+            RelayResponse::Finished(info) => self.close(context, Error::Ended(Arc::new(*info))),
+            RelayResponse::Conflict { delegation, changed_keys, height, keys, records } => {
+                let records = Records { height, keys, records };
+                let conflict = Conflict { delegation, changed_keys, records };
+                self.close(context, Error::Conflict(Arc::new(conflict)));
+            }
+            RelayResponse::CheckpointExpired { delegation, sequence }
+                if Some(delegation) > link.rolled_back =>
+            {
+                self.close(context, Error::CheckpointExpired { delegation, sequence });
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_relayed_open(
+        &mut self,
+        context: &mut Context,
+        snapshot: Snapshot,
+        is_committed: bool,
+    ) {
+        let state = Arc::new(State { is_committed, ..self.accept_snapshot(snapshot) });
+        let Phase::Relayed(link) = &mut self.phase else { return };
+        let was_open = std::mem::replace(&mut link.is_open, true);
+        link.first_index += std::mem::take(&mut link.failure_count);
+        (link.backoff, link.opened_position) = (Backoff::default(), Some(state.get_position()));
+        // Sets the starting point of the commits, unless the relay has named one.
+        self.report_relayed_commit(context, Sequence::ZERO, Height(0));
+        if !was_open {
+            self.send_renewal(context);
+        }
+        let environment = &mut context.environment;
+        self.report_failover(environment);
+        self.outcomes.report_skipped_updates(environment, &state);
+        self.outcomes.subscriber = self.options.is_subscribed.then(|| state.get_position());
+        self.outcomes.emit_event(environment, Event::Opened(state.clone()));
+        self.answer_relayed_reads(context, &state);
+    }
+
+    fn handle_relayed_end(
+        &mut self,
+        context: &mut Context,
+        info: DelegationInfo,
+        has_dropped_updates: bool,
+    ) {
+        let Phase::Relayed(link) = &mut self.phase else { return };
+        let (number, position) = (info.assignment.number, self.outcomes.subscriber);
+        let is_new = Some(number) > link.ended;
+        // The connection that brought the end may have broken before the state that followed it.
+        let is_behind =
+            position.is_some_and(|position| position.sequence < info.committed_sequence);
+        let has_gap = has_dropped_updates && (is_new || is_behind) && link.gap_position != position;
+        link.ended = link.ended.max(Some(number));
+        if has_gap {
+            link.gap_position = position;
+        }
+        if is_new {
+            if number >= self.outcomes.delegation {
+                self.outcomes.delegation = number;
+                self.report_start(context, info.assignment, info.executor.clone());
+                self.report_relayed_commit(context, info.committed_sequence, info.committed_height);
+            }
+            self.outcomes.emit_event(&mut context.environment, Event::Ended(Arc::new(info)));
+        }
+        if has_gap {
+            self.outcomes.emit_event(&mut context.environment, Event::UpdatesDropped);
+        }
+    }
+
+    fn handle_relay_refusal(&mut self, context: &mut Context, error: protocol::Error) {
+        use protocol::Error::*;
+        match error {
+            Unavailable(_) | Overloaded { .. } => {}
+            Unauthorized(_) | Malformed(_) if self.switch_refused_token() => {}
+            _ => return self.close(context, error.into()),
+        }
+        self.fail_relay(context, error.to_string());
+    }
+
+    fn report_relayed_commit(&mut self, context: &mut Context, sequence: Sequence, height: Height) {
+        context.ledger.nodes.raise_height(context.environment.now, height);
+        let watermark = Watermark { sequence, height, count: 0 };
+        self.outcomes.report_committed(&mut context.environment, watermark);
+    }
+
+    fn answer_relayed_reads(&mut self, context: &mut Context, state: &Arc<State>) {
+        while self.reads.complete_one().is_some() {
+            self.outcomes.emit_event(&mut context.environment, Event::Snapshot(state.clone()));
+        }
+    }
+
+    fn set_relayed_state(&mut self, context: &mut Context, state: ConnectionState) {
+        if matches!(self.startup, Startup::Complete(_)) {
+            self.set_connection_state(context, state);
+        }
+    }
+}

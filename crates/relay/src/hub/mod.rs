@@ -1,0 +1,256 @@
+//! Follows the lineages that spectators observe, through the same client core as every SDK.
+
+mod endings;
+mod lineage;
+mod mirror;
+mod rights;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use leasehold_client_core::{CallResult, Core, CoreConfig, Credential, HandleId};
+use leasehold_protocol::wire::{RelayResponse, RelayStatus, RequestId, encode_value};
+use leasehold_protocol::{ChainId, DelegationNumber, Error, Query, Time, VersionRange};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::lineage::Lineage;
+use self::rights::{QUERY_OPTIONS, Rights};
+use crate::{Command, Request, SpectatorId, encode_refusal};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct HubConfig {
+    pub name: String,
+    pub chain_id: ChainId,
+    pub voter_count: usize,
+    pub shard_count: usize,
+    pub max_spectators: usize,
+    pub seed: [u8; 32],
+}
+
+/// Everything that a lineage can act on.
+struct Context {
+    now: Time,
+    core: Core,
+    rights: Rights,
+    /// The origin of each handle and of each spectator.
+    origins: FxHashMap<HandleId, DelegationNumber>,
+    spectators: FxHashMap<SpectatorId, DelegationNumber>,
+    /// The origin of each pending query, and the delegation whose end it looks up.
+    queries: FxHashMap<RequestId, (DelegationNumber, Option<DelegationNumber>)>,
+    /// By shard.
+    commands: Vec<Vec<Command>>,
+}
+
+impl Context {
+    fn start_query(
+        &mut self,
+        origin: DelegationNumber,
+        ending: Option<DelegationNumber>,
+        query: Query,
+        credential: Option<Credential>,
+    ) {
+        let request =
+            self.core.start_query(self.now, query, credential, Default::default(), QUERY_OPTIONS);
+        self.queries.insert(request, (origin, ending));
+    }
+
+    fn send_command(&mut self, id: SpectatorId, command: Command) {
+        self.commands[id.shard].push(command);
+    }
+
+    fn close_spectator(&mut self, id: SpectatorId, payload: Bytes) {
+        self.spectators.remove(&id);
+        self.send_command(id, Command::Close(id, payload));
+    }
+}
+
+/// A driver connects [`get_core`](Self::get_core) to the ledger and the executors. After each batch of
+/// input or requests, and at the core's deadline, it calls [`advance`](Self::advance), and then passes
+/// on the commands and the core's actions.
+pub struct Hub {
+    name: String,
+    max_spectators: usize,
+    context: Context,
+    lineages: FxHashMap<DelegationNumber, Lineage>,
+    /// The lineages that `advance` must visit.
+    changed: FxHashSet<DelegationNumber>,
+    next_tick: Time,
+    /// The spectators that it had no room for, and those that were interrupted and observed again.
+    pub refusal_count: u64,
+    pub interruption_count: u64,
+}
+
+fn create_staleness_error() -> Error {
+    let message = "the relay has had no block for one lease TTL, so it cannot check tokens";
+    Error::Unavailable(message.to_owned())
+}
+
+impl Hub {
+    pub fn new(config: HubConfig, now: Time) -> Self {
+        let HubConfig { name, chain_id, voter_count, shard_count, max_spectators, seed } = config;
+        let core_config = CoreConfig {
+            chain_id,
+            node_count: voter_count,
+            archive_count: 0,
+            connections_per_executor: 1,
+            seed,
+        };
+        let (rights, origins, spectators, queries, lineages, changed) = Default::default();
+        let (core, commands) = (Core::new(core_config, now), vec![Vec::new(); shard_count]);
+        Self {
+            name,
+            max_spectators,
+            context: Context { now, core, rights, origins, spectators, queries, commands },
+            lineages,
+            changed,
+            next_tick: now,
+            refusal_count: 0,
+            interruption_count: 0,
+        }
+    }
+
+    pub fn get_core(&mut self) -> &mut Core {
+        &mut self.context.core
+    }
+
+    pub fn take_commands(&mut self, shard: usize) -> Vec<Command> {
+        std::mem::take(&mut self.context.commands[shard])
+    }
+
+    pub fn get_status(&self) -> RelayStatus {
+        RelayStatus {
+            name: self.name.clone(),
+            height: self.context.rights.height,
+            is_current: self.context.rights.is_current(self.context.now),
+            spectator_count: self.context.spectators.len() as u32,
+            max_spectators: self.max_spectators.try_into().unwrap_or(u32::MAX),
+            delegation_count: self.lineages.len() as u32,
+            versions: VersionRange::SUPPORTED,
+        }
+    }
+
+    pub fn handle_request(&mut self, now: Time, id: SpectatorId, request: Request) {
+        self.set_time(now);
+        let origin = self.context.spectators.get(&id).copied();
+        let lineage = origin.and_then(|origin| self.lineages.get_mut(&origin));
+        match (request, lineage) {
+            (Request::Observe { token, start }, lineage) => {
+                if let Some(lineage) = lineage {
+                    lineage.remove_spectator(id);
+                    self.context.spectators.remove(&id);
+                    self.interruption_count += 1;
+                }
+                if let Err(error) = self.check_admission() {
+                    return self.context.close_spectator(id, encode_refusal(error));
+                }
+                let (context, origin) = (&mut self.context, token.origin);
+                context.spectators.insert(id, origin);
+                (self.lineages.entry(origin).or_insert_with(|| Lineage::new(context, origin)))
+                    .add_spectator(id, (token, now), start);
+                self.changed.insert(origin);
+            }
+            (Request::Read, Some(lineage)) => lineage.answer_read(&mut self.context, id),
+            (Request::RenewToken(token), Some(lineage)) => {
+                lineage.renew_token(&mut self.context, id, token);
+                self.changed.extend(origin);
+            }
+            (Request::Leave, Some(lineage)) => {
+                lineage.remove_spectator(id);
+                self.context.spectators.remove(&id);
+            }
+            (Request::Status, _) => {
+                let payload = encode_value(&RelayResponse::Status(Box::new(self.get_status())));
+                self.context.send_command(id, Command::Close(id, payload.into()));
+            }
+            (Request::Read | Request::RenewToken(_) | Request::Leave, None) => {}
+        }
+    }
+
+    fn check_admission(&mut self) -> Result<(), Error> {
+        if self.context.spectators.len() >= self.max_spectators {
+            self.refusal_count += 1;
+            let reason = format!("the relay has its limit of {} spectators", self.max_spectators);
+            return Err(Error::Overloaded { reason, retry_after_ms: 0 });
+        }
+        self.context
+            .rights
+            .is_current(self.context.now)
+            .then_some(())
+            .ok_or_else(create_staleness_error)
+    }
+
+    /// Precedes all output, so that a relay which was paused sends nothing under outdated rights.
+    fn set_time(&mut self, now: Time) {
+        let was_current = self.context.rights.is_current(self.context.now);
+        self.context.now = now;
+        if was_current && !self.context.rights.is_current(now) {
+            tracing::warn!("no block for one lease TTL: suspending private delegations");
+            let private = self.lineages.extract_if(|_, lineage| !lineage.is_public);
+            private.for_each(|(_, lineage)| {
+                lineage.release(&mut self.context, create_staleness_error())
+            });
+        }
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        self.set_time(now);
+        self.context.core.handle_timeout(now);
+        self.context.rights.start_due_poll(now, &mut self.context.core);
+        self.handle_replies();
+        self.handle_events();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK_INTERVAL;
+            self.lineages.values_mut().for_each(|lineage| lineage.handle_tick(now));
+            self.changed.extend(self.lineages.keys());
+            self.context.commands.iter_mut().for_each(|commands| commands.push(Command::Tick));
+        }
+        for origin in self.changed.drain() {
+            let Some(lineage) = self.lineages.get_mut(&origin) else { continue };
+            match lineage.failure.take() {
+                None => lineage.advance(&mut self.context),
+                Some(error) => {
+                    tracing::debug!(%origin, %error, "left a delegation");
+                    let lineage = self.lineages.remove(&origin).expect("it has just been found");
+                    lineage.release(&mut self.context, error);
+                }
+            }
+        }
+    }
+
+    fn handle_replies(&mut self) {
+        let context = &mut self.context;
+        while let Some((request, reply)) = context.core.poll_reply() {
+            if context.rights.is_pending(request) {
+                context.rights.complete_poll(reply);
+                self.lineages.values_mut().for_each(|lineage| lineage.check_tokens(context));
+            } else if let Some((origin, ending)) = context.queries.remove(&request)
+                && let Some(lineage) = self.lineages.get_mut(&origin)
+            {
+                lineage.handle_reply(context, ending, reply);
+                self.changed.insert(origin);
+            }
+        }
+        while let Some((handle, result)) = context.core.poll_call_result() {
+            if let (CallResult::TokenRenewed(Err(_)), Some(origin)) =
+                (result, context.origins.get(&handle))
+                && let Some(lineage) = self.lineages.get_mut(origin)
+            {
+                lineage.handle_refused_renewal();
+            }
+        }
+    }
+
+    fn handle_events(&mut self) {
+        let events: Vec<_> = self.context.core.drain_events().collect();
+        for (index, (handle, event)) in events.iter().enumerate() {
+            if let Some(&origin) = self.context.origins.get(handle)
+                && let Some(lineage) = self.lineages.get_mut(&origin)
+            {
+                let next = events.get(index + 1).filter(|(next_handle, _)| next_handle == handle);
+                lineage.handle_event(&mut self.context, event, next.map(|(_, event)| event));
+                self.changed.insert(origin);
+            }
+        }
+    }
+}

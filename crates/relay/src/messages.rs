@@ -1,0 +1,83 @@
+//! What the hub and the shards tell each other. Each direction keeps its order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use leasehold_protocol::wire::{ObserverStart, RelayResponse, encode_value};
+use leasehold_protocol::{Access, ChainId, DelegationNumber, Error, Height, PublicKey, Token};
+
+/// Responses share a write up to this size. A backlog is checked between writes, so it bounds the excess.
+pub(crate) const BROADCAST_TARGET_BYTES: usize = 16 * 1024;
+
+/// Identifies one connection. `serial` is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SpectatorId {
+    pub shard: usize,
+    pub slot: usize,
+    pub serial: u64,
+}
+
+/// An observer's token whose chain and signature are valid.
+#[derive(Debug)]
+pub struct ObserverToken {
+    pub encoding: Bytes,
+    pub origin: DelegationNumber,
+    pub signer: PublicKey,
+    pub valid_until_height: Height,
+}
+
+impl ObserverToken {
+    pub fn verify(encoding: Bytes, chain_id: ChainId) -> Result<Self, Error> {
+        match Token::verify(&encoding, chain_id)? {
+            Token { access: Access::Observer { origin }, signer, valid_until_height, .. } => {
+                Ok(Self { encoding, origin, signer, valid_until_height })
+            }
+            _ => Err(Error::Unauthorized("a relay accepts only an observer's token".to_owned())),
+        }
+    }
+}
+
+/// The spectators that get the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Audience {
+    pub origin: DelegationNumber,
+    pub is_subscribed: bool,
+}
+
+/// From a shard, about one spectator.
+#[derive(Debug)]
+pub enum Request {
+    Observe {
+        token: Arc<ObserverToken>,
+        start: ObserverStart,
+    },
+    Read,
+    RenewToken(Arc<ObserverToken>),
+    Status,
+    /// Its connection has ended, or is closing.
+    Leave,
+}
+
+/// For a shard. A payload is any number of encoded [`RelayResponse`]s.
+#[derive(Clone, Debug)]
+pub enum Command {
+    Broadcast(Audience, Bytes),
+    /// Sends both payloads, and then the audience's later broadcasts.
+    Attach {
+        spectator: SpectatorId,
+        audience: Audience,
+        payloads: [Bytes; 2],
+    },
+    Send(SpectatorId, Bytes),
+    /// The payload is empty if an `Opened` will answer the read.
+    AnswerRead(SpectatorId, Bytes),
+    AnswerRenewal(SpectatorId, Option<Error>),
+    /// The payload is the connection's last.
+    Close(SpectatorId, Bytes),
+    /// Runs the shard's timers, so that a relay whose hub is stuck sends no heartbeat.
+    Tick,
+}
+
+pub(crate) fn encode_refusal(error: Error) -> Bytes {
+    encode_value(&RelayResponse::Refused(Box::new(error))).into()
+}

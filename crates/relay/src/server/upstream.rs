@@ -1,0 +1,89 @@
+//! The connections of the hub's client core: one task each.
+
+use std::io;
+
+use leasehold_client_core::{Action, ConnectionId, Core, Peer};
+use leasehold_net::Connector;
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use super::Input;
+
+const READ_BUFFER_BYTES: usize = 16 * 1024;
+
+pub(super) struct Upstream {
+    connector: Connector,
+    voters: Vec<String>,
+    inputs: mpsc::Sender<Input>,
+    /// The core sends only requests, and closes a connection that leaves them unanswered.
+    tasks: FxHashMap<ConnectionId, (mpsc::UnboundedSender<Vec<u8>>, AbortHandle)>,
+}
+
+impl Upstream {
+    pub fn new(connector: Connector, voters: Vec<String>, inputs: mpsc::Sender<Input>) -> Self {
+        Self { connector, voters, inputs, tasks: FxHashMap::default() }
+    }
+
+    pub fn perform_actions(&mut self, core: &mut Core) {
+        while let Some(action) = core.poll_action() {
+            match action {
+                Action::Connect(id, peer) => self.start_task(id, peer),
+                Action::Transmit(id) => {
+                    let mut output = Vec::new();
+                    core.take_output(id, &mut output);
+                    // A task that has ended has reported that.
+                    self.tasks.get(&id).map(|(outputs, _)| outputs.send(output));
+                }
+                Action::Disconnect(id) => {
+                    self.tasks.remove(&id).inspect(|(_, task)| task.abort());
+                }
+            }
+        }
+    }
+
+    fn start_task(&mut self, id: ConnectionId, peer: Peer) {
+        let address = match peer {
+            Peer::Ledger(node) => self.voters[usize::from(node)].clone(),
+            Peer::Executor { address, .. } | Peer::Relay(address) => address,
+        };
+        let (connector, inputs) = (self.connector.clone(), self.inputs.clone());
+        let (sender, outputs) = mpsc::unbounded_channel();
+        let task = tokio::spawn(async move {
+            if let Err(error) = copy_bytes(&connector, &address, id, outputs, &inputs).await {
+                tracing::debug!(address, %error, "a connection ended");
+                drop(inputs.send(Input::Disconnect(id, error.to_string())).await);
+            }
+        });
+        self.tasks.insert(id, (sender, task.abort_handle()));
+    }
+}
+
+async fn copy_bytes(
+    connector: &Connector,
+    address: &str,
+    id: ConnectionId,
+    mut outputs: mpsc::UnboundedReceiver<Vec<u8>>,
+    inputs: &mpsc::Sender<Input>,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(connector.connect(address).await?);
+    let write_outputs = async {
+        while let Some(output) = outputs.recv().await {
+            writer.write_all(&output).await?;
+            writer.flush().await?;
+        }
+        Ok(())
+    };
+    let read_inputs = async {
+        let mut buffer = vec![0; READ_BUFFER_BYTES];
+        while let length @ 1.. = reader.read(&mut buffer).await? {
+            drop(inputs.send(Input::Bytes(id, buffer[..length].to_vec())).await);
+        }
+        Err(io::Error::other("the peer closed the connection"))
+    };
+    tokio::select! {
+        result = write_outputs => result,
+        result = read_inputs => result,
+    }
+}

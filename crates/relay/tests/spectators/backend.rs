@@ -1,0 +1,302 @@
+//! A model of the ledger and the executors, with one lineage of one private record.
+
+use leasehold_client_core::Peer;
+use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::wire::*;
+use leasehold_protocol::*;
+
+pub const CHAIN_ID: ChainId = ChainId([1; 8]);
+pub const ORIGIN: DelegationNumber = DelegationNumber(1);
+/// A spectator that stops reading exceeds its backlog within a second.
+pub const VALUE_BYTES: usize = 4096;
+
+pub fn create_owner_key() -> SigningKey {
+    SigningKey::from_seed([2; 32])
+}
+
+pub struct Delegation {
+    pub info: DelegationInfo,
+    /// For each sequence, the time of its transaction. That determines the value.
+    pub history: Vec<Time>,
+}
+
+pub struct Backend {
+    pub now: Time,
+    /// By number, from `ORIGIN` on.
+    pub delegations: Vec<Delegation>,
+}
+
+/// A relay's connection to a ledger node or an executor.
+pub struct Link {
+    pub peer: Peer,
+    pub output: Vec<u8>,
+    received_bytes: u64,
+    queries: Vec<(RequestId, Consistency, Query)>,
+    /// The open channel, its delegation, and the last sequence that it was sent.
+    channel: Option<(ChannelId, DelegationNumber, Sequence)>,
+}
+
+impl Link {
+    pub fn new(peer: Peer) -> Self {
+        Self { peer, output: Vec::new(), received_bytes: 0, queries: Vec::new(), channel: None }
+    }
+
+    fn send_encoding(&mut self, encoding: Vec<u8>) {
+        append_frame(&mut self.output, |payload| payload.extend(encoding));
+    }
+}
+
+impl Delegation {
+    pub fn get_sequence(&self) -> Sequence {
+        Sequence(self.history.len() as u64 - 1)
+    }
+
+    pub fn get_value(&self, sequence: Sequence) -> Option<Vec<u8>> {
+        let time = self.history.get(sequence.0 as usize)?;
+        Some(time.as_nanos().to_le_bytes().repeat(VALUE_BYTES / 8))
+    }
+
+    fn create_snapshot(&self, sequence: Sequence) -> Snapshot {
+        let keys = KeyTable::new(KeyList::new(["secret"]).unwrap());
+        let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
+        Snapshot {
+            sequence,
+            keys,
+            records: [self.get_value(sequence)].into_iter().collect(),
+            versions,
+        }
+    }
+}
+
+impl Backend {
+    pub fn new(now: Time) -> Self {
+        let mut backend = Self { now, delegations: Vec::new() };
+        backend.start_delegation(vec![now]);
+        backend
+    }
+
+    pub fn get_height(&self) -> Height {
+        Height(self.now.as_nanos() / BLOCK_TIME.as_nanos() as u64)
+    }
+
+    pub fn find_delegation(&self, number: DelegationNumber) -> Option<&Delegation> {
+        self.delegations.get((number.0 - ORIGIN.0) as usize)
+    }
+
+    pub fn get_latest(&mut self) -> &mut Delegation {
+        self.delegations.last_mut().unwrap()
+    }
+
+    fn start_delegation(&mut self, history: Vec<Time>) -> Assignment {
+        let (number, start_height) =
+            (DelegationNumber(ORIGIN.0 + self.delegations.len() as u64), self.get_height());
+        let assignment = Assignment { number, origin: ORIGIN, lease: LeaseId(1), start_height };
+        let (slot_generations, upgrade, public, slots) = Default::default();
+        let (recovery_timeout_ms, program, revoke_height, end, keys, group) = Default::default();
+        let (temporary, program_error, upgrade_error, standby, prefixes, region) =
+            Default::default();
+        #[rustfmt::skip]
+        let info = DelegationInfo {
+            assignment, name: String::new(), owner: PrincipalId(0), executor: "executor".to_owned(),
+            terms: Terms {
+                end_height: Height::MAX, checkpoint_interval_ms: 1000, weight: 1, closed_slots: 0,
+                has_standby: false, reassigns: false, slot_generations, recovery_timeout_ms, program, upgrade,
+            },
+            committed_sequence: Sequence(history.len() as u64 - 1), committed_height: start_height,
+            private_prefixes: KeyList::new(["secret"]).unwrap(), is_reserved: false,
+            revoke_height, slots, end, keys, group, temporary, program_error, upgrade_error, standby,
+            prefixes, public, region,
+        };
+        self.delegations.push(Delegation { info, history });
+        assignment
+    }
+
+    pub fn commit_checkpoint(&mut self) {
+        let (height, latest) = (self.get_height(), self.get_latest());
+        (latest.info.committed_sequence, latest.info.committed_height) =
+            (latest.get_sequence(), height);
+    }
+
+    pub fn end_delegation(&mut self, is_reverted: bool, continuation: Continuation) {
+        if !is_reverted {
+            self.commit_checkpoint();
+        }
+        let (height, reason) = (self.get_height(), EndReason::Revoked);
+        self.get_latest().info.end = Some(End { height, is_reverted, reason, continuation });
+    }
+
+    /// A recovery's successor commits the lost transactions, and ends at once.
+    pub fn start_successor(&mut self, is_recovery: bool) {
+        let (index, latest) = (self.delegations.len() - 1, self.get_latest());
+        let sequence =
+            if is_recovery { latest.get_sequence() } else { latest.info.committed_sequence };
+        let history = latest.history[..=sequence.0 as usize].to_vec();
+        let successor = self.start_delegation(history);
+        self.delegations[index].info.end.as_mut().unwrap().continuation = match is_recovery {
+            true => Continuation::Recovered(successor),
+            false => Continuation::Successor(successor),
+        };
+        if is_recovery {
+            self.end_delegation(false, Continuation::Resumable);
+        }
+    }
+
+    pub fn handle_input(&self, link: &mut Link, mut input: &[u8]) {
+        while let Some(payload) = take_frame(&mut input, usize::MAX).unwrap() {
+            match link.peer {
+                _ if link.received_bytes == 0 => link.send_encoding(payload.to_vec()),
+                Peer::Ledger(index) => decode_messages(payload)
+                    .for_each(|request| self.handle_ledger_request(link, index, request.unwrap())),
+                _ => decode_messages(payload)
+                    .for_each(|request| self.handle_executor_request(link, request.unwrap())),
+            }
+            link.received_bytes += (FRAME_HEADER_BYTES + payload.len()) as u64;
+        }
+    }
+
+    fn handle_ledger_request(&self, link: &mut Link, index: NodeIndex, request: LedgerRequest) {
+        match request {
+            LedgerRequest::Query { id, consistency, query } => {
+                link.queries.push((id, consistency, query))
+            }
+            LedgerRequest::Status { id } => {
+                #[rustfmt::skip]
+                let status = NodeStatus {
+                    name: String::new(), index, role: NodeRole::Leader, leader: Some(index), term: 1,
+                    height: self.get_height(), state_hash: StateHash([0; 16]), agreement: Agreement::Agreed,
+                    divergence_count: 0, lagging_voters: Vec::new(), archive: None,
+                };
+                link.send_encoding(encode_value(&LedgerResponse::Status { id, status }));
+            }
+            _ => {}
+        }
+    }
+
+    /// The executor checks no token, so only the relay can end a spectator's rights.
+    fn handle_executor_request(&self, link: &mut Link, request: ExecutorRequest<'_>) {
+        let response = match request {
+            ExecutorRequest::Open(open) => {
+                let (channel, number) = (open.channel, open.assignment.number);
+                let delegation = self.find_delegation(number).unwrap();
+                let DelegationInfo { committed_sequence, committed_height, .. } = delegation.info;
+                let (missed_updates, slot_generations, presence, standby, writer) =
+                    Default::default();
+                #[rustfmt::skip]
+                let opened = Box::new(Opened {
+                    snapshot: delegation.create_snapshot(delegation.get_sequence()),
+                    watermark: Watermark { sequence: committed_sequence, height: committed_height, count: 0 },
+                    missed_updates, slot_generations, presence, standby, writer,
+                });
+                if delegation.info.end.is_some() {
+                    let reason = Box::new(CloseReason::Error(Error::StaleDelegation(number)));
+                    ExecutorResponse::Closed { channel, reason }
+                } else {
+                    assert!(link.channel.is_none(), "the relay has subscribed twice");
+                    link.channel = Some((channel, number, delegation.get_sequence()));
+                    ExecutorResponse::Opened { channel, opened }
+                }
+            }
+            ExecutorRequest::RenewToken { channel, .. } => {
+                ExecutorResponse::TokenRenewed { channel, error: None }
+            }
+            ExecutorRequest::Close { channel } | ExecutorRequest::Release { channel }
+                if link.channel.take_if(|open| open.0 == channel).is_some() =>
+            {
+                ExecutorResponse::Closed { channel, reason: Box::new(CloseReason::Requested) }
+            }
+            _ => return,
+        };
+        link.send_encoding(encode_value(&response));
+    }
+
+    /// Appends the answers, updates and heartbeats that are due.
+    pub fn advance_link(&self, link: &mut Link) {
+        let height = self.get_height();
+        for (id, consistency, query) in std::mem::take(&mut link.queries) {
+            if matches!(consistency, Consistency::MinHeight(min_height) if min_height > height) {
+                link.queries.push((id, consistency, query));
+            } else {
+                let answer = self.answer_query(query);
+                link.send_encoding(encode_value(&LedgerResponse::Answer { id, height, answer }));
+            }
+        }
+        if let Some((channel, number, sent_sequence)) = link.channel.take() {
+            let delegation = self.find_delegation(number).unwrap();
+            for sequence in (sent_sequence + 1).iterate_through(delegation.get_sequence()) {
+                let mut delta = Vec::new();
+                UpdateWriter::new(&mut delta).write_value(
+                    0,
+                    None,
+                    delegation.get_value(sequence).as_deref(),
+                );
+                let update = UpdateEntry { sequence, cause: UpdateCause::Slot(0), delta: &delta };
+                link.send_encoding(encode_value(&ExecutorResponse::Update { channel, update }));
+            }
+            let DelegationInfo { committed_sequence: sequence, committed_height: height, .. } =
+                delegation.info;
+            let watermark = Watermark { sequence, height, count: 0 };
+            link.send_encoding(encode_value(&ExecutorResponse::Committed { channel, watermark }));
+            match delegation.info.end.clone().map(|end| Box::new(CloseReason::Ended(end))) {
+                Some(reason) => {
+                    link.send_encoding(encode_value(&ExecutorResponse::Closed { channel, reason }))
+                }
+                None => link.channel = Some((channel, number, delegation.get_sequence())),
+            }
+        }
+        if let (Peer::Executor { lease, .. }, received_bytes @ 1..) =
+            (&link.peer, link.received_bytes)
+        {
+            let (lease, is_suspended, idle_ms) = (Some(*lease), false, 0);
+            let heartbeat = ExecutorResponse::Heartbeat {
+                lease,
+                height,
+                is_suspended,
+                received_bytes,
+                idle_ms,
+            };
+            link.send_encoding(encode_value(&heartbeat));
+        }
+    }
+
+    fn answer_query(&self, query: Query) -> Answer {
+        let find_info = |number| self.find_delegation(number).map(|found| found.info.clone());
+        match query {
+            Query::Parameters => Answer::Parameters(Parameters::default()),
+            Query::Principals(None) => {
+                let keys = vec![create_owner_key().get_public_key()];
+                let principal = Principal { name: String::new(), keys, permissions: Vec::new() };
+                Answer::Principals(vec![PrincipalInfo { id: PrincipalId(0), principal }])
+            }
+            Query::Delegations { numbers, .. } => {
+                Answer::Delegations(numbers.into_iter().map(find_info).collect())
+            }
+            Query::DelegationByOrigin(_) => {
+                Answer::Delegations(vec![self.delegations.last().map(|latest| latest.info.clone())])
+            }
+            Query::Checkpoint(number) => {
+                Answer::Checkpoint(self.find_delegation(number).map(|found| {
+                    let Snapshot { sequence, keys, records, .. } =
+                        found.create_snapshot(found.info.committed_sequence);
+                    let (records, addition_count, allows_replay, is_redacted) =
+                        (records.into(), 0, true, false);
+                    CommittedState {
+                        sequence,
+                        keys,
+                        records,
+                        addition_count,
+                        allows_replay,
+                        is_redacted,
+                    }
+                }))
+            }
+            #[rustfmt::skip]
+            Query::Leases(_) => Answer::Leases(vec![LeaseInfo {
+                id: LeaseId(1), executor: "executor".to_owned(), address: "executor:1".to_owned(), capacity: 1,
+                delegation_count: 1, capacity_bytes: u64::MAX, byte_count: 0, renewal_height: self.get_height(),
+                expiry_height: Height::MAX, is_draining: false, is_cordoned: false, region: None, zone: None,
+                utilization_percent: 0, versions: Default::default(),
+            }]),
+            query => panic!("unexpected query {query:?}"),
+        }
+    }
+}
