@@ -63,4 +63,7 @@ One run each, on 32 cores at a load average of 60 to 105, with the files in memo
 
 The view passes over each key's retained changes, 33 in the second run. A table of each key's last change would remove that cost, and double the index's writes.
 
+Those runs had one index block for each table. With keys of 250 B it exceeded what fjall caches, and a key's history took 3.6 ms at the median. Partitioned index blocks brought that to 0.02 ms.
+The first column's history then took 0.06 and 1.9 ms, at a load average of 140.
+
 `marketplace` with 4,000 matches whose lifetimes are a tenth, so with the full rate of changes, and with 2,000 reverts during `stop_feed`: no violation, `feed_lag_p99_s` 0.18 and `feed_catch_up_s` 0.71.

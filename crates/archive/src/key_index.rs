@@ -13,7 +13,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
-use fjall::config::FilterPolicy;
+use fjall::config::{FilterPolicy, PartitioningPolicy};
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, UserValue};
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
@@ -142,9 +142,12 @@ fn open_keyspace(directory: &Path) -> io::Result<(Database, Keyspace)> {
     let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
     let builder = builder.disable_write_stalls(true).max_cached_files(Some(MAX_OPEN_TABLES));
     let database = builder.open().map_err(convert_read_error)?;
-    // Every read is a range, which uses no filter.
-    let create_options =
-        || KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled());
+    // Every read is a range, which uses no filter. A whole index of long keys can be too large for
+    // the cache, and each seek would then read it again.
+    let create_options = || {
+        (KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled()))
+            .index_block_partitioning_policy(PartitioningPolicy::all(true))
+    };
     let keyspace = database.keyspace(KEYSPACE_NAME, create_options).map_err(convert_read_error)?;
     Ok((database, keyspace))
 }
