@@ -15,5 +15,6 @@ A mass revert still ended broad watches. With 20,000 matches of 50 records, on a
 got `gap` (`watches/watch-fails-at-revert-storm`), and a single one got the block after 8.4 s.
 
 - **Cause.** The revert's watch block has the values of all million records in one message, and each watch builds its own. The SDK hears nothing meanwhile, so it moves the watch after 1.2 s, and the next node builds it too.
-- **Fix.** A block travels in [parts](../watch-encoding.md). Sharing one block among equal watches would at best have reached the 8.4 s of a single watch, and failed at twice the size.
-- **Tests.** `sends_a_large_block_in_parts_that_add_up_to_it`, and that case.
+- **Partial fix.** A block travels in [parts](../watch-encoding.md). Sharing one block among equal watches would at best have reached the 8.4 s of a single watch, and failed at twice the size.
+- **Tests.** `sends_a_large_block_in_parts_that_add_up_to_it`.
+- **Open.** At a load average near 100, the case passed once and then failed, with silences of 17 to 21 s. It has not run on an idle host.
