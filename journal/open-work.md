@@ -31,6 +31,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A compaction syncs 64 MB at once, where a snapshot syncs every 16 MiB. Whether that delays the syncs of the log is not measured.
 - Snapshots and backups of the format versions 1 and 2 are migrated in memory.
 - A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.
+- A listing and a prefix claim pass over every deletion under their prefix that no compaction has dropped, and neither a slice nor a quota bounds that.
 - A slow store on a follower throttles no transaction, so its change sets can outgrow their quota. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
 - 500 million records have not been measured.
 

@@ -54,5 +54,7 @@ pub use snapshot::{
     receive_transfer,
 };
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
-pub use store::{Page, RecordStore, SharedPage, StoreChange, count_uncached_reads};
+pub use store::{
+    Page, RangePart, RecordStore, SharedPage, StoreChange, count_uncached_reads, read_range_pages,
+};
 pub use watches::{CheckpointChange, WatchKeys};

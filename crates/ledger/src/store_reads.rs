@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, thread};
 
 use leasehold_ledger_core::MAX_PREFETCH_KEYS;
-use leasehold_ledger_state::{RecordStore, SharedPage, StoreChange};
+use leasehold_ledger_state::{RangePart, RecordStore, SharedPage, StoreChange};
 use leasehold_os::read_clock;
 use leasehold_protocol::{Height, Time};
 
@@ -108,12 +108,7 @@ impl RecordStore for MonitoredStore {
         self.0.read_pages(start, max_count)
     }
 
-    fn read_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        max_count: usize,
-    ) -> io::Result<Vec<SharedPage>> {
+    fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
         wait_for_store(|| self.0.read_range(start, end, max_count))
     }
 

@@ -105,11 +105,25 @@ impl Database {
         ingestion.finish().map_err(convert_error)
     }
 
+    /// Reads the file of each table, the newest level first.
+    fn read_tables(&self) -> io::Result<()> {
+        let version = self.keyspace.tree.current_version();
+        version.iter_tables().try_for_each(|table| {
+            io::copy(&mut fs::File::open(&*table.path)?, &mut io::sink()).map(drop)
+        })
+    }
+
     /// Returns once no compaction is due.
     pub fn compact_tables(&self) -> io::Result<()> {
         loop {
             let version_id = self.keyspace.tree.current_version().id();
-            self.keyspace.compact().map_err(convert_error)?;
+            if let Err(error) = self.keyspace.compact().map_err(convert_error) {
+                // A failed write has the same code, and must not make the node discard its data.
+                if leasehold_os::is_unreadable_data(&error) {
+                    self.read_tables().map_err(convert_read_error)?;
+                }
+                return Err(error);
+            }
             if self.keyspace.tree.current_version().id() == version_id {
                 return Ok(());
             }

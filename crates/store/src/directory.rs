@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use leasehold_ledger_state::{Page, RecordStore, SharedPage, StoreChange, StoreId};
+use leasehold_ledger_state::{Page, RangePart, RecordStore, SharedPage, StoreChange, StoreId};
 use leasehold_protocol::Height;
 
 use crate::DiskStore;
@@ -130,13 +130,8 @@ impl RecordStore for Version {
         self.directory.mark_corruption(store.read_pages(start, max_count))
     }
 
-    fn read_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        max_count: usize,
-    ) -> io::Result<Vec<SharedPage>> {
-        let Some(store) = &self.store else { return Ok(Vec::new()) };
+    fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
+        let Some(store) = &self.store else { return Ok(RangePart::default()) };
         self.directory.mark_corruption(store.read_range(start, end, max_count))
     }
 

@@ -27,10 +27,13 @@ pub fn convert_error(error: impl Into<fjall::Error>) -> io::Error {
     }
 }
 
-/// Unreadable data counts as corrupt, since each start would fail at it again.
+/// Unreadable data counts as corrupt, since each start would fail at it again. So does a seek
+/// outside a file, which is an `InvalidInput` error.
 pub fn convert_read_error(error: impl Into<fjall::Error>) -> io::Error {
     let error = convert_error(error);
-    if leasehold_os::is_unreadable_data(&error) { create_corruption_error(error) } else { error }
+    let is_corrupt =
+        error.kind() == ErrorKind::InvalidInput || leasehold_os::is_unreadable_data(&error);
+    if is_corrupt { create_corruption_error(error) } else { error }
 }
 
 pub fn add_directory(error: io::Error, directory: &Path) -> io::Error {

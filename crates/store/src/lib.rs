@@ -14,7 +14,9 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
-use leasehold_ledger_state::{Page, RecordStore, SharedPage, StoreChange};
+use leasehold_ledger_state::{
+    Page, RangePart, RecordStore, SharedPage, StoreChange, read_range_pages,
+};
 use leasehold_protocol::Height;
 
 use self::database::Database;
@@ -29,6 +31,8 @@ const FORMAT_VERSION: u8 = 1;
 /// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not
 /// sort before it, or that is empty. A record's key is nonempty UTF-8, which has no such byte.
 const HEIGHT_KEY: &[u8] = &[0xff];
+/// A leader takes one long read for a stalled disk. Each deletion can hide a block of its own.
+const MAX_RANGE_DELETIONS: usize = 256;
 
 struct Shared {
     /// Dropping the tables of an old version deletes files, which the next batch does for the readers.
@@ -150,28 +154,31 @@ impl RecordStore for DiskStore {
     }
 
     fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>> {
-        self.read_range(start, HEIGHT_KEY, max_count)
+        read_range_pages(self, start, HEIGHT_KEY, max_count)
     }
 
-    fn read_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        max_count: usize,
-    ) -> io::Result<Vec<SharedPage>> {
+    fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
         let (mut pages, mut page, end) = (Vec::new(), Page::default(), end.min(HEIGHT_KEY));
-        let range = start.min(end)..end;
-        for entry in self.tables.iterate_range(range) {
+        let (mut deletion_count, mut next_start) = (0, None);
+        for entry in self.tables.iterate_range(start.min(end)..end) {
             let (key, value) = entry.map_err(|error| self.add_directory(error))?;
+            let Some(value) = value else {
+                deletion_count += 1;
+                if deletion_count < MAX_RANGE_DELETIONS {
+                    continue;
+                }
+                next_start = Some(key.to_vec());
+                break;
+            };
             while !page.try_push(&key, &[&value]) {
                 pages.push(std::mem::take(&mut page).into());
                 if pages.len() >= max_count {
-                    return Ok(pages);
+                    return Ok(RangePart { pages, next_start });
                 }
             }
         }
         pages.extend((!page.is_empty()).then(|| page.into()));
-        Ok(pages)
+        Ok(RangePart { pages, next_start })
     }
 
     fn write_batch(

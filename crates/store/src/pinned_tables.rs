@@ -11,7 +11,7 @@ use std::ops::Range;
 use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom::Builder;
-use lsm_tree::{AbstractTree, AnyTree, KvPair, SeqNo, Table, UserKey, UserValue};
+use lsm_tree::{AbstractTree, AnyTree, SeqNo, Table, UserKey, UserValue};
 
 use crate::errors::convert_read_error;
 
@@ -63,7 +63,11 @@ impl PinnedTables {
         Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
     }
 
-    pub fn iterate_range(&self, range: Range<&[u8]>) -> impl Iterator<Item = io::Result<KvPair>> {
+    /// Yields a deletion as a key without a value. The bounds may have any length.
+    pub fn iterate_range(
+        &self,
+        range: Range<&[u8]>,
+    ) -> impl Iterator<Item = io::Result<(UserKey, Option<UserValue>)>> {
         let iterate_run = |run| {
             let tables = skip_tables(run, range.start);
             let count =
@@ -72,10 +76,10 @@ impl PinnedTables {
             tables[..count].iter().flat_map(move |table| table.range(keys.clone()))
         };
         let runs = self.runs.iter().filter(|_| !range.is_empty()).map(Vec::as_slice);
-        MvccStream::new(Merger::new(runs.map(iterate_run).collect()))
-            .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.is_tombstone()))
-            .map(|entry| {
-                entry.map(|entry| (entry.key.user_key, entry.value)).map_err(convert_read_error)
-            })
+        MvccStream::new(Merger::new(runs.map(iterate_run).collect())).map(|entry| {
+            let entry = entry.map_err(convert_read_error)?;
+            let has_value = !entry.is_tombstone();
+            Ok((entry.key.user_key, has_value.then_some(entry.value)))
+        })
     }
 }

@@ -463,3 +463,74 @@ fn lookup_after_a_large_batch_reads_one_block() {
     let read_bytes = count_read_bytes() - old_bytes;
     assert!(read_bytes < 100 * 4 * 4096, "100 lookups and scans have read {read_bytes} bytes");
 }
+
+/// A client chooses the bounds of a listing, and fjall's own iterator panics at these.
+#[test]
+fn accepts_bounds_and_lookups_that_are_longer_than_any_key() {
+    let (_parent, directory) = create_directory();
+    let store = write_batch(&create_store(&directory, 60).unwrap(), 1, 60).unwrap();
+    let extend_key = |key: &str| [key.as_bytes(), &[b'z'; 1 << 16]].concat();
+    let [start, end] = ["key/000003", "key/000004"].map(extend_key);
+    assert!(store.find_page(&start).unwrap().is_empty());
+    let pages = store.read_range(&start, &end, 9).unwrap().pages;
+    assert_eq!((pages.len(), pages[0].len(), pages[0].get_key(0)), (1, 1, &b"key/000004"[..]));
+}
+
+#[test]
+fn reports_corruption_for_a_table_of_any_shorter_length() {
+    let (_parent, directory) = create_directory();
+    write_batches(&directory, 1, 60);
+    let tables = ["keyspaces/0/tables", "keyspaces/1/tables"].map(|name| directory.join(name));
+    for path in tables.iter().flat_map(|directory| list_files(directory)) {
+        let contents = fs::read(&path).unwrap();
+        for length in (0..64).chain((64..contents.len()).step_by(97)) {
+            fs::write(&path, &contents[..length]).unwrap();
+            let error = verify_store(&directory, 60).unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::InvalidData, "{length} bytes of {path:?}: {error}");
+        }
+        fs::write(&path, contents).unwrap();
+    }
+    assert_eq!(verify_store(&directory, 60).unwrap(), 1);
+}
+
+#[test]
+fn reports_corruption_if_a_compaction_cannot_read_a_table() {
+    let (_parent, directory) = create_directory();
+    let store = write_batch(&create_store(&directory, 60).unwrap(), 1, 60).unwrap();
+    // A compaction opens its tables again. Address 0 is not mapped, so its read fails with EIO.
+    let path = directory.join("keyspaces/1/tables/1");
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+    let result = (2..20).try_fold(store, |store, height| write_batch(&*store, height, 60));
+    let error = result.err().unwrap();
+    assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
+}
+
+#[test]
+fn reads_a_long_run_of_deletions_in_bounded_parts() {
+    let (_parent, directory) = create_directory();
+    let format_key = |index: usize| format!("key/{index:06}");
+    let (key_count, kept_indexes) = (5000, [0, 1, 257, 513, 770, 4000]);
+    let mut ledger = Ledger::new();
+    let keys = Vec::from_iter((0..key_count).map(format_key));
+    for keys in keys.chunks(100) {
+        ledger.submit_all(keys.iter().map(|key| (OWNER, create_put(key, "value"))).collect());
+    }
+    let mut pages = ledger.state.iterate_record_pages().map(Ok);
+    let store = DiskStore::create(&directory, CACHE_BYTES, Height(0), &mut pages).unwrap();
+    let mut deletions = (0..key_count)
+        .filter(|index| !kept_indexes.contains(index))
+        .map(|index| StoreChange::new(keys[index].as_bytes(), None));
+    let store = store.write_batch(Height(1), &mut deletions).unwrap();
+
+    let part = store.read_range(keys[771].as_bytes(), b"z", 1).unwrap();
+    assert!(part.pages.is_empty());
+    assert!(part.next_start.is_some_and(|start| &start[..] < keys[1100].as_bytes()));
+    let state = ledger.state.with_record_store(store);
+    let query = Query::ListRecords { prefix: "key/".to_owned(), after: None, limit: 100 };
+    let Ok(Answer::Listing { keys: listed_keys, .. }) = state.answer_query(&query) else {
+        panic!("the listing has failed");
+    };
+    assert_eq!(Vec::from_iter(listed_keys.iter()), kept_indexes.map(format_key));
+    assert_eq!(state.iterate_record_pages().map(|page| page.len()).sum::<usize>(), 6);
+}

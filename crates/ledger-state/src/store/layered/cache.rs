@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use leasehold_protocol::Height;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::record_store::{RecordStore, StoreChange};
+use super::record_store::{RangePart, RecordStore, StoreChange};
 use crate::store::{ByteMap, Page, SharedPage};
 
 /// The first byte of a record's entry that is a lock. The rows of their delegations bound them.
@@ -148,12 +148,7 @@ impl RecordStore for CachedStore {
         self.store.read_pages(start, max_count)
     }
 
-    fn read_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        max_count: usize,
-    ) -> io::Result<Vec<SharedPage>> {
+    fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
         self.store.read_range(start, end, max_count)
     }
 

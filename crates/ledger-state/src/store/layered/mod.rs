@@ -25,7 +25,9 @@ pub use self::cache::{LOCK_TAG, count_uncached_reads};
 use self::change_set::{ChangeSet, KeyHash, iterate_filtered_prefixes};
 use self::merge::Version;
 use self::record_store::expect_read;
-pub use self::record_store::{DurableMemoryStore, RecordStore, StoreChange};
+pub use self::record_store::{
+    DurableMemoryStore, RangePart, RecordStore, StoreChange, read_range_pages,
+};
 use self::scan::{Changes, MAX_READ_PAGES, compute_next_key, compute_prefix_end};
 use self::stack::{Stack, StackCursor, find_change};
 pub use self::unmerged::UnmergedChanges;

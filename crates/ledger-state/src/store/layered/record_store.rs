@@ -37,6 +37,28 @@ impl StoreChange {
     }
 }
 
+/// The result of one `read_range`.
+#[derive(Default)]
+pub struct RangePart {
+    pub pages: Vec<SharedPage>,
+    /// Is set if the read has stopped among deletions. Even without `pages`, entries may follow.
+    pub next_start: Option<Vec<u8>>,
+}
+
+/// Repeats `read_range` until it has found a page or the end of the range.
+pub fn read_range_pages(
+    store: &dyn RecordStore,
+    start: &[u8],
+    end: &[u8],
+    max_count: usize,
+) -> io::Result<Vec<SharedPage>> {
+    let mut part = store.read_range(start, end, max_count)?;
+    while let Some(start) = part.next_start.filter(|_| part.pages.is_empty()) {
+        part = store.read_range(&start, end, max_count)?;
+    }
+    Ok(part.pages)
+}
+
 /// One immutable version of an ordered map of byte strings.
 pub trait RecordStore: Send + Sync {
     /// Returns consecutive entries, possibly none, which include that of `key` if it has one.
@@ -47,14 +69,9 @@ pub trait RecordStore: Send + Sync {
     fn read_pages(&self, start: &[u8], max_count: usize) -> io::Result<Vec<SharedPage>>;
 
     /// As `read_pages`, but it may omit the keys from `end` on. A store that keeps its deletions
-    /// must, because millions of them can follow `end`.
-    fn read_range(
-        &self,
-        start: &[u8],
-        _end: &[u8],
-        max_count: usize,
-    ) -> io::Result<Vec<SharedPage>> {
-        self.read_pages(start, max_count)
+    /// must, because millions of them can follow `end`. It also stops within a long run of them.
+    fn read_range(&self, start: &[u8], _end: &[u8], max_count: usize) -> io::Result<RangePart> {
+        Ok(RangePart { pages: self.read_pages(start, max_count)?, next_start: None })
     }
 
     /// Returns the `find_page` of each key. A store on disk may read them concurrently.

@@ -6,7 +6,7 @@ use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use super::change_set::ChangeSet;
-use super::record_store::{RecordStore, StoreChange, expect_read};
+use super::record_store::{RecordStore, StoreChange, expect_read, read_range_pages};
 use crate::store::{ByteMap, Entry, Page, SharedPage};
 
 /// A scan reads one page first, since most are short, and then twice as many each time up to this.
@@ -44,7 +44,7 @@ impl Scan {
         read_page_count: usize,
     ) -> Option<Self> {
         let pages = match &end {
-            Some(end) => store.read_range(start, end, read_page_count),
+            Some(end) => read_range_pages(&*store, start, end, read_page_count),
             None => store.read_pages(start, read_page_count),
         };
         let mut later_pages = expect_read(pages).into_iter();
