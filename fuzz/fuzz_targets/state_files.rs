@@ -1,7 +1,7 @@
-//! State snapshots, which backups also are, restart points, transfers and genesis imports.
+//! State snapshots, which backups also are, restart points, transfers, genesis imports and read sets.
 #![no_main]
 
-use leasehold_ledger_state::{State, StoreId, create_memory_store, receive_transfer};
+use leasehold_ledger_state::{ReadSet, State, StoreId, create_memory_store, receive_transfer};
 use leasehold_protocol::{ChainId, Genesis, Parameters, Permission, Principal, PublicKey, import};
 
 /// A frame's length and checksum. All zero, they end a snapshot.
@@ -27,6 +27,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         import_hash: None,
     };
     let state = State::from_genesis(&genesis, None).unwrap();
+    if let Ok(reads) = leasehold_protocol::wire::decode_value::<ReadSet>(input) {
+        let state = state.to_uncached();
+        assert!(reads.split_reads(64).iter().all(|part| state.prefetch_reads(part) == 0));
+    }
     let mut snapshot = Vec::new();
     state.write_snapshot(&mut snapshot).unwrap();
     let checksum = xxhash_rust::xxh3::xxh3_64(input).to_le_bytes();

@@ -11,6 +11,7 @@ use leasehold_ledger_core::MAX_PREFETCH_KEYS;
 use leasehold_ledger_state::{RangePart, RecordStore, SharedPage, StoreChange};
 use leasehold_os::read_clock;
 use leasehold_protocol::{Height, Time};
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// The reads that a solid-state disk needs in flight for its full rate.
 pub(crate) const READ_THREAD_COUNT: usize = 32;
@@ -51,16 +52,23 @@ pub(crate) fn get_sequencer_wait_time() -> std::time::Duration {
 /// thread to another thread, or if `expects_waits` the whole turn does. Also returns whether it waited.
 pub(crate) fn run_turn<T>(expects_waits: bool, turn: impl FnOnce() -> T) -> (T, bool) {
     let old_count = THREAD_WAIT_COUNT.get();
-    let result = if expects_waits { tokio::task::block_in_place(turn) } else { turn() };
+    let result = if expects_waits { leave_runtime(turn) } else { turn() };
     (result, THREAD_WAIT_COUNT.get() > old_count)
 }
 
-/// Outside a runtime, `block_in_place` only calls `read`.
+/// `block_in_place` would panic in a runtime that has only one thread.
+fn leave_runtime<T>(run: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(run),
+        _ => run(),
+    }
+}
+
 fn wait_for_store<T>(read: impl FnOnce() -> T) -> T {
     let (start_time, number) = (read_clock(), WAIT_COUNT.fetch_add(1, Relaxed));
     THREAD_WAIT_COUNT.set(THREAD_WAIT_COUNT.get() + 1);
     lock_waits().insert((start_time, number));
-    let result = tokio::task::block_in_place(|| {
+    let result = leave_runtime(|| {
         #[cfg(feature = "fault-injection")]
         while (read_clock() - start_time).as_millis() < INJECTED_DELAY_MS.load(Relaxed).into() {
             thread::sleep(std::time::Duration::from_millis(1));
