@@ -74,7 +74,7 @@ impl Cluster {
             options.relay_count
         );
         ensure!(
-            options.executor_host_count <= 1 || !options.proxies.client_to_executor,
+            options.executor_host_count <= 1 || !options.can_cut_executors(),
             "executor_host_count is {}, but links to executors can be cut only with 1",
             options.executor_host_count
         );
@@ -91,6 +91,12 @@ impl Cluster {
         let layout = Layout::open(&options, &ports, &network)?;
         let nodes = layout.write_nodes()?;
         layout.write_profiles()?;
+        if options.use_socket_filters {
+            let executors = nodes.iter().filter(|node| matches!(node.id, NodeId::Executor(_)));
+            let addresses = executors.map(|node| Ok((node.address.parse()?, node.id.into())));
+            let result = network.enable_socket_filters(addresses.collect::<Result<_>>()?);
+            result.context("use_socket_filters is set, but pidfd_getfd is not available")?;
+        }
         let profile = Profile::load(&layout::get_profile_path(&options.directory, "client"))?;
         Ok(Self {
             processes: nodes.iter().map(|_| Mutex::default()).collect(),

@@ -29,7 +29,15 @@ impl Cluster {
 
     /// Starts a node that is not running. Does not wait for it to become ready.
     pub fn restart_node(&self, node: NodeId) -> Result<()> {
-        self.lock_process(node).start(self.get_node(node), &self.runtime)
+        let mut process = self.lock_process(node);
+        process.start(self.get_node(node), &self.runtime)?;
+        if let (Some(filters), NodeId::Executor(_), Some(pid)) =
+            (&self.network.filters, node, process.get_pid())
+        {
+            let result = filters.add_process(node, pid);
+            result.with_context(|| format!("cannot access the sockets of {node}"))?;
+        }
+        Ok(())
     }
 
     pub fn pause_node(&self, node: NodeId) -> Result<()> {

@@ -239,7 +239,7 @@ impl<'a> Layout<'a> {
             _ => service as usize * ledger_count + self.options.get_position(node),
         });
         if let (NodeId::Executor(index), Service::Client) = (node, service) {
-            if self.options.proxies.client_to_executor {
+            if self.options.can_cut_executors() {
                 address.set_ip(get_executor_host(index).into());
             } else if self.options.executor_host_count > 1 {
                 address.set_ip(get_executor_host(index % self.options.executor_host_count).into());

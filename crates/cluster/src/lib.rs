@@ -12,9 +12,11 @@ mod proxy;
 mod proxy_threads;
 mod readiness;
 mod runtime;
+mod socket_filters;
 
 pub use cluster::*;
 pub use delay::LinkDelay;
 pub use options::*;
 pub use process::ResourceUsage;
 pub use proxy::{Endpoint, LinkFaults, Partition};
+pub use socket_filters::supports_socket_filters;

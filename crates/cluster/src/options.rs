@@ -54,6 +54,10 @@ pub struct ClusterOptions {
     pub use_tls: bool,
     pub base_port: BasePort,
     pub proxies: Proxies,
+    /// Lets symmetric partitions cut the links to executors without `proxies.client_to_executor`,
+    /// for clients in this process. That saves five cores at 40,000 matches with standbys. It is off
+    /// because it needs `supports_socket_filters`: see `journal/socket-filters.md`.
+    pub use_socket_filters: bool,
     /// By sender and receiver. `proxies` must cover these links.
     pub link_delays: HashMap<(Endpoint, Endpoint), Arc<LinkDelay>>,
     pub ready_timeout: Duration,
@@ -84,6 +88,7 @@ impl ClusterOptions {
             use_tls: false,
             base_port: BasePort::Free,
             proxies: Proxies::default(),
+            use_socket_filters: false,
             link_delays: HashMap::new(),
             ready_timeout: Duration::from_secs(180),
         }
@@ -97,6 +102,11 @@ impl ClusterOptions {
 
     pub(crate) fn list_relays(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.relay_count).map(NodeId::Relay)
+    }
+
+    /// Whether the links to executors can be cut, for which each needs an address of its own.
+    pub(crate) fn can_cut_executors(&self) -> bool {
+        self.proxies.client_to_executor || self.use_socket_filters
     }
 
     pub(crate) fn get_ledger_count(&self) -> usize {

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::datagram_proxy::{bind_sockets, forward_datagrams};
 use crate::proxy_threads::ProxyThreads;
+use crate::socket_filters::{FilterGuard, SocketFilters};
 use crate::{LinkDelay, MAX_EXECUTOR_COUNT, NodeId};
 
 const FIRST_EXECUTOR_HOST: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
@@ -44,7 +45,7 @@ pub(crate) fn get_executor_host(index: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_EXECUTOR_HOST.to_bits() + index as u32)
 }
 
-fn identify_executor(host: IpAddr) -> Option<Endpoint> {
+pub(crate) fn identify_executor(host: IpAddr) -> Option<Endpoint> {
     let IpAddr::V4(host) = host else { return None };
     let index = host.to_bits().checked_sub(FIRST_EXECUTOR_HOST.to_bits())? as usize;
     (index < MAX_EXECUTOR_COUNT).then_some(NodeId::Executor(index).into())
@@ -53,9 +54,9 @@ fn identify_executor(host: IpAddr) -> Option<Endpoint> {
 /// The sender, then the receiver.
 pub type Direction = (Endpoint, Endpoint);
 /// The number of partitions that block each direction.
-type BlockCounts = HashMap<Direction, usize>;
+pub(crate) type BlockCounts = HashMap<Direction, usize>;
 
-fn is_open(counts: &BlockCounts, direction: Direction) -> bool {
+pub(crate) fn is_open(counts: &BlockCounts, direction: Direction) -> bool {
     counts.get(&direction).is_none_or(|&count| count == 0)
 }
 
@@ -65,6 +66,7 @@ fn is_open(counts: &BlockCounts, direction: Direction) -> bool {
 pub struct Partition {
     directions: Vec<Direction>,
     block_counts: watch::Sender<BlockCounts>,
+    filter_guard: Option<FilterGuard>,
 }
 
 impl Drop for Partition {
@@ -137,6 +139,7 @@ pub struct ProxyNetwork {
     pub(crate) threads: ProxyThreads,
     /// Applies to the proxies that are added later.
     pub delays: Arc<HashMap<Direction, Arc<LinkDelay>>>,
+    pub(crate) filters: Option<Arc<SocketFilters>>,
     proxied_directions: Mutex<HashMap<Direction, Arc<LinkFaults>>>,
     block_counts: watch::Sender<BlockCounts>,
 }
@@ -147,9 +150,20 @@ impl ProxyNetwork {
         Ok(Self {
             threads,
             delays: Arc::default(),
+            filters: None,
             proxied_directions: Mutex::default(),
             block_counts: Default::default(),
         })
+    }
+
+    /// Lets partitions cut the links to these executors, which have no proxy.
+    pub fn enable_socket_filters(
+        &mut self,
+        executor_addresses: HashMap<SocketAddr, Endpoint>,
+    ) -> io::Result<()> {
+        let filters = SocketFilters::new(executor_addresses, self.block_counts.subscribe())?;
+        self.filters = Some(filters.into());
+        Ok(())
     }
 
     /// Returns the address through which `link.0` reaches `target_address` of `link.1`.
@@ -204,12 +218,26 @@ impl ProxyNetwork {
                 }
                 direction => direction,
             };
-            ensure!(proxied.contains_key(&route), "`proxies` puts no proxy on {direction:?}");
+            let has_filter = self.filters.is_some()
+                && matches!(
+                    route,
+                    (Endpoint::Clients, Endpoint::Node(NodeId::Executor(_)))
+                        | (Endpoint::Node(NodeId::Executor(_)), Endpoint::Clients)
+                );
+            ensure!(
+                proxied.contains_key(&route)
+                    || has_filter && directions.contains(&(direction.1, direction.0)),
+                "`proxies` puts no proxy on {direction:?}"
+            );
         }
         self.block_counts.send_modify(|counts| {
             directions.iter().for_each(|direction| *counts.entry(*direction).or_default() += 1);
         });
-        Ok(Partition { directions, block_counts: self.block_counts.clone() })
+        let block_counts = self.block_counts.clone();
+        let mut partition = Partition { directions, block_counts, filter_guard: None };
+        partition.filter_guard =
+            self.filters.as_ref().map(SocketFilters::start_scans).transpose()?;
+        Ok(partition)
     }
 }
 

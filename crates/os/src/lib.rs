@@ -6,6 +6,8 @@ mod file_owner;
 mod process;
 mod read_errors;
 mod scheduling;
+#[cfg_attr(not(target_os = "linux"), path = "socket_filter_unsupported.rs")]
+mod socket_filter;
 
 pub use clock::{read_clock, read_thread_clock};
 pub use cores::{find_core, list_cores, pin_to_core, reserve_cores, set_affinity};
@@ -15,3 +17,4 @@ pub use process::{
 };
 pub use read_errors::is_unreadable_data;
 pub use scheduling::{is_marked_idle, mark_background, mark_idle, mark_interactive};
+pub use socket_filter::{ProcessSockets, set_socket_filter};

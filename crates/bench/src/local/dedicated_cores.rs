@@ -14,7 +14,7 @@ use crate::clock::SECOND;
 use crate::run::Run;
 
 /// A lighter run gains nothing, and may share the machine with runs that would choose the same cores.
-const MIN_GENERATOR_COUNT: usize = 4;
+pub const MIN_GENERATOR_COUNT: usize = 4;
 /// For the ledger nodes, the checkers and the executors' other threads.
 const MIN_SHARED_CORE_COUNT: usize = 8;
 

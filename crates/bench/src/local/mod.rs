@@ -11,12 +11,12 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_cluster::{Cluster, ClusterOptions, NodeId, Proxies};
+use leasehold_cluster::{Cluster, ClusterOptions, NodeId, Proxies, supports_socket_filters};
 use leasehold_os::{list_cores, reserve_cores};
 use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 
-use self::dedicated_cores::{CoreAssignment, Thread};
+use self::dedicated_cores::{CoreAssignment, MIN_GENERATOR_COUNT, Thread};
 use crate::clock::{Clock, SECOND};
 use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
@@ -146,7 +146,7 @@ fn assign_cores(run: &Run, cluster: &Cluster, executors: &[NodeId]) -> Option<Co
         generators.map(Thread::Named).collect(),
         executors.iter().copied().map(Thread::EventLoop).collect(),
     ];
-    if select_proxies(&run.plan.scenario).client_to_executor {
+    if select_proxies(&run.plan).client_to_executor {
         groups.push(cluster.list_proxy_thread_names().map(Thread::Named).collect());
     }
     CoreAssignment::new(groups, list_cores())
@@ -185,7 +185,8 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
         import: Some(import),
         use_tls: local.use_tls,
         ready_timeout: START_TIMEOUT,
-        proxies: select_proxies(&plan.scenario),
+        proxies: select_proxies(plan),
+        use_socket_filters: needs_socket_filters(plan),
         ..ClusterOptions::new(&local.binary, directory)
     })
 }
@@ -202,8 +203,29 @@ fn write_import(plan: &Plan, directory: &Path, path: &Path) -> Result<()> {
     Ok(writer.finish()?.get_ref().sync_all()?)
 }
 
+fn select_proxies(plan: &Plan) -> Proxies {
+    let links = list_cut_links(&plan.scenario);
+    Proxies { client_to_executor: links.client_to_executor && !needs_socket_filters(plan), ..links }
+}
+
+/// In a heavy run, proxies in front of the executors would take the ledger's cores. Only a proxy
+/// can cut one direction.
+fn needs_socket_filters(plan: &Plan) -> bool {
+    let is_one_way =
+        |action| matches!(action, Action::PartitionInbound | Action::PartitionOutbound);
+    plan.shard_count as usize >= MIN_GENERATOR_COUNT
+        && list_cut_links(&plan.scenario).client_to_executor
+        && !plan
+            .scenario
+            .list_fault_sequences()
+            .concat()
+            .iter()
+            .any(|event| is_one_way(event.action))
+        && supports_socket_filters()
+}
+
 /// A proxy adds latency, so only the links that the scenario cuts get one.
-fn select_proxies(scenario: &Scenario) -> Proxies {
+fn list_cut_links(scenario: &Scenario) -> Proxies {
     let events = scenario.list_fault_sequences().concat();
     let (ledger, executors) = (Target::has_ledger_nodes, Target::has_executors);
     let is_cut = |action, has_nodes: fn(Target) -> bool| {
