@@ -12,6 +12,7 @@ import { computeQuantile, listBlocks, PHASES, readEvents } from "./timeline.mjs"
 const SAMPLE_INTERVAL_MS = 250;
 /** Threads that use less of a core in total are not printed. */
 const MIN_CORES = 0.25;
+const PRINTED_METRICS = ["direct_write_p99_s", "join_p99_s", "leave_p99_s", "applied_p99_ms"];
 
 const [binary, scenario, ...benchOptions] = process.argv.slice(2);
 const directory = mkdtempSync(join(tmpdir(), "leasehold-profile-"));
@@ -84,5 +85,9 @@ console.log(`worst p99 lag of each 5 steps: ${worstLags.join(" ")}`);
 const { blocks: blockCount, writes_by_class: writes } = report.details.ledger;
 const classes = Object.entries(writes).map(([name, count]) => [name, count / blockCount]);
 console.log(`writes/block ${classes.map(([name, count]) => `${name} ${count.toFixed(0)}`)}`);
+const { bytes_per_s: bytesPerS, checkpoints_per_s: checkpointsPerS } = report.details.ledger;
+console.log(`block bytes/checkpoint ${(bytesPerS / checkpointsPerS).toFixed(0)}`);
+const formatMetric = (name) => `${name} ${report.measured[name]?.toFixed(2)}`;
+console.log(PRINTED_METRICS.map(formatMetric).join(", "));
 console.log([...report.invalid_reasons, ...report.failures].join("; "));
 process.exitCode = bench.exitCode;
