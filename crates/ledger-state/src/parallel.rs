@@ -1,8 +1,8 @@
 //! Parallel steps whose results do not depend on the threads. Small inputs use no other thread.
 //!
-//! Worker threads only use idle processor time, and the caller never waits for one: it maps inputs
-//! itself, and repeats those that a preempted worker has not finished. So a step delays no other
-//! thread of the machine, and takes at most the time of one thread. See `journal/block-pipeline.md`.
+//! Worker threads have a low priority, and the caller never waits for one: it maps inputs itself,
+//! and repeats those that a preempted worker has not finished. So a step takes at most the time of
+//! one thread. At `SCHED_IDLE` the workers get half as much time: see `journal/where-the-time-goes.md`.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
@@ -19,7 +19,7 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     ThreadPoolBuilder::new()
         .num_threads((core_count - 1).clamp(1, MAX_WORKER_COUNT))
         .thread_name(|index| format!("execute-{index}"))
-        .start_handler(|_| leasehold_os::mark_idle())
+        .start_handler(|_| leasehold_os::mark_background())
         // The caller repeats the input, and so gets the same panic.
         .panic_handler(drop)
         .build()

@@ -16,5 +16,5 @@ pub use process::{
     block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
 };
 pub use read_errors::is_unreadable_data;
-pub use scheduling::{is_marked_idle, mark_background, mark_idle, mark_interactive};
+pub use scheduling::{mark_background, mark_interactive};
 pub use socket_filter::{ProcessSockets, set_socket_filter};

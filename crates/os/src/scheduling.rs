@@ -16,29 +16,6 @@ pub fn mark_background() {
     request_scheduling(Duration::from_millis(10), 10);
 }
 
-/// For work that no thread waits for. Every other thread preempts it at once, and can starve it.
-pub fn mark_idle() {
-    #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "rustix does not wrap sched_setscheduler")]
-    // SAFETY: The kernel only reads the parameter, which outlives the call.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
-    }
-}
-
-/// Whether the thread, which may be of another process, has called `mark_idle`.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "rustix does not wrap sched_getscheduler")]
-pub fn is_marked_idle(thread_id: u32) -> bool {
-    // SAFETY: The call takes no pointer.
-    unsafe { libc::sched_getscheduler(thread_id as i32) == libc::SCHED_IDLE }
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn is_marked_idle(_thread_id: u32) -> bool {
-    false
-}
-
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "no library wraps sched_setattr")]
 fn request_scheduling(time_slice: Duration, added_niceness: i32) {

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::{fs, process};
 
 use leasehold_cluster::{Cluster, NodeId};
-use leasehold_os::{is_marked_idle, set_affinity};
+use leasehold_os::set_affinity;
 
 use crate::clock::SECOND;
 use crate::run::Run;
@@ -30,8 +30,6 @@ pub enum Thread {
 pub struct CoreAssignment {
     dedicated: HashMap<Thread, usize>,
     shared: Vec<usize>,
-    /// For threads that only use idle time: all but the generators' cores, whose delay they raise.
-    scavenged: Vec<usize>,
 }
 
 impl CoreAssignment {
@@ -41,7 +39,6 @@ impl CoreAssignment {
         if groups.first()?.len() < MIN_GENERATOR_COUNT {
             return None;
         }
-        let scavenged = cores[..cores.len().checked_sub(groups[0].len())?].to_vec();
         let mut dedicated = HashMap::new();
         for group in groups {
             if group.len() + MIN_SHARED_CORE_COUNT <= cores.len() {
@@ -49,7 +46,7 @@ impl CoreAssignment {
                 dedicated.extend(group.into_iter().zip(group_cores));
             }
         }
-        (!dedicated.is_empty()).then_some(Self { dedicated, shared: cores, scavenged })
+        (!dedicated.is_empty()).then_some(Self { dedicated, shared: cores })
     }
 
     pub fn count_dedicated_cores(&self) -> usize {
@@ -79,9 +76,8 @@ impl CoreAssignment {
 
     fn pin_thread(&self, thread_id: u32, thread: Option<Thread>) {
         let core = thread.and_then(|thread| self.dedicated.get(&thread));
-        let other_cores = if is_marked_idle(thread_id) { &self.scavenged } else { &self.shared };
         // An error means that the thread has exited.
-        drop(set_affinity(thread_id, core.map_or(other_cores, std::slice::from_ref)));
+        drop(set_affinity(thread_id, core.map_or(&self.shared, std::slice::from_ref)));
     }
 }
 
@@ -109,10 +105,6 @@ mod tests {
         let assignment = assign_cores(&[8, 17, 6], 32).unwrap();
         assert_eq!((assignment.dedicated.len(), assignment.shared.len()), (14, 18));
         assert!(!assignment.dedicated.contains_key(&Thread::Named("1-0".to_owned())));
-        assert_eq!(assignment.scavenged.len(), 24);
-        assert!(
-            !assignment.scavenged.contains(&assignment.dedicated[&Thread::Named("0-0".to_owned())])
-        );
         let cores: BTreeSet<_> = assignment.dedicated.values().chain(&assignment.shared).collect();
         assert_eq!(cores.len(), 32);
     }
