@@ -40,6 +40,9 @@ struct Arguments {
     /// How often each checkpoint is timed.
     #[arg(long, default_value_t = 40)]
     pass_count: usize,
+    /// The checkpoints that are timed. With 40,000, their records miss the caches, as on a node.
+    #[arg(long, default_value_t = 2000)]
+    test_count: usize,
 }
 
 #[derive(serde::Deserialize)]
@@ -88,9 +91,9 @@ fn draw_sample(
 }
 
 fn main() -> Result<()> {
-    const TEST_COUNT: usize = 2000;
     let arguments = Arguments::parse();
-    let Arguments { ticks, wrap, spread, seed, sample_bytes, pass_count, .. } = arguments;
+    let Arguments { ticks, wrap, spread, seed, sample_bytes, pass_count, test_count, .. } =
+        arguments;
     let (training, test) = (load_trace(&arguments.training)?, load_trace(&arguments.test)?);
     let (mut rng, mut means) =
         (StdRng::seed_from_u64(seed), arguments.training_ticks.iter().cycle());
@@ -107,8 +110,10 @@ fn main() -> Result<()> {
     println!("{model:?} from {} samples in {:.2?}", samples.len(), start.elapsed());
 
     let mut rng = StdRng::seed_from_u64(2);
-    let samples: Vec<_> =
-        (0..TEST_COUNT).map(|_| draw_sample(&test, ticks, wrap, &mut rng)).collect();
+    let mut samples: Vec<_> =
+        (0..test_count).map(|_| draw_sample(&test, ticks, wrap, &mut rng)).collect();
+    // In the order of their allocation, the hardware would prefetch them.
+    samples.shuffle(&mut rng);
     let (mut plain_encoder, mut model_encoder) = (DeltaEncoder::default(), ModelEncoder::default());
     let (plain, plain_time) =
         time_each(&samples, pass_count, |Sample { base, current, .. }| {
@@ -123,12 +128,13 @@ fn main() -> Result<()> {
     });
     let pairs: Vec<_> = samples.iter().zip(&modeled).collect();
     let (results, decode_time) = time_each(&pairs, pass_count, |(sample, delta)| {
-        let result = model.apply_delta(&sample.base, sample.transaction_count, delta);
-        result.is_ok_and(|(records, _)| records == sample.current)
+        model.apply_delta(&sample.base, sample.transaction_count, delta)
     });
-    ensure!(!results.contains(&false), "the decoded records differ");
+    for (result, sample) in results.into_iter().zip(&samples) {
+        ensure!(result?.0 == sample.current, "the decoded records differ");
+    }
     let [plain, modeled] =
-        [plain, modeled].map(|all| all.concat().len() as f64 / TEST_COUNT as f64);
+        [plain, modeled].map(|all| all.concat().len() as f64 / test_count as f64);
     println!(
         "{plain:.0} B plain in {plain_time:.1?}; {modeled:.1} B modeled ({:.2}x) in \
          {encode_time:.1?}, decoded in {decode_time:.1?}",
