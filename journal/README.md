@@ -16,6 +16,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [The time of every operation](operation-times.md)
 - [Millisecond tails when the benchmark fills the machine](busy-cores.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Partitions without proxies](socket-filters.md)
 - [The fault scenarios at full size, with recovery](faults-at-full-size.md)
 
 ## Consensus and the ledger

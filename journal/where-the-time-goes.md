@@ -56,3 +56,22 @@ Shares of each thread's wall time in the measured window, from `/proc`, four tim
 4. **The proxies take 5.1 cores,** over half of what the whole ledger gets, only so that one executor can be isolated for 10 s.
 
 So give each node less to do: decode and store a checkpoint in less time, and inject faults without relaying every packet. Bytes are the next bound: at 103 B, the 706 writes hold 70% of the matches.
+
+## Giving the cores back
+
+`live-game` with one fault and a window of 25 to 35 s, on 32 otherwise idle cores, with the records in the disk store. One run each. The first row had a warm-up of 60 s and a host that withheld 2.9 cores,
+so it overstates the gain: the whole runs above are the fairer baseline. The others had 45 s, and the heap was still growing in their windows.
+
+| Links to executors | Decoding threads | Fault | Checkpoints per block | Late | Median block: credit, seal, notice, ms | Lag p50, p99 | Lag p99 of single seconds |
+|---|---|---|---|---|---|---|---|
+| Proxies | Idle | Isolation | 17,200 | 80% | 313, 672, 966 | 1.84, 3.01 s | |
+| Direct | Idle | Kill | 30,500 | 5.5% | 97, 461, 544 | 0.65, 1.23 s | 1.06 to 1.18 s |
+| Direct | Niceness 10 | Kill | 35,800 | 4.3% | 91, 403, 487 | No report | 0.95, 1.20 s |
+| [Socket filters](socket-filters.md) | Niceness 10 | Isolation | 30,800 | 9.6% | 110, 418, 530 | 0.66, 1.74 s | 0.96 to 1.38 s |
+
+**Priority.** At niceness 10 the decoding threads got 3.9 cores instead of 2.0, and the ledger stored 89,000 checkpoints a second instead of 66,000. The seal is no longer postponed in the median block.
+The price is that a sequencer waits for a core in 17% of its time instead of 5%, and that the p99 read of single seconds was 12 to 39 ms instead of 8 to 10 ms. The idle priority
+also let the threads use the executors' dedicated cores, which are 96% busy, so that placement is gone with it. On a machine of its own a node has idle cores, and either priority gets them.
+
+**A wrong guess.** Three runs with filters did not end within 220 s, and the filters were suspected. A run without them stalled too, in the final comparison of all records, and only after the
+nodes' first merge into the store. Those builds lacked the pinning of ingested tables' filters ([record store](record-store.md)).
