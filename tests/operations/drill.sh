@@ -22,7 +22,7 @@ check_monitoring() {
     prometheus --config.file=deployment/monitoring/prometheus.yml \
         --web.listen-address=127.0.0.1:9090 &>prometheus.log &
     local pid=$! deadline_s=$((SECONDS + 60)) metric
-    until query_prometheus 'count(up == 1) == 11'; do
+    until query_prometheus 'count(up == 1) == 12'; do
         ((SECONDS < deadline_s))
         sleep 0.5
     done
@@ -67,7 +67,8 @@ issue_public_certificates() {
 # Waits until each kind of client port serves the public certificate with serial number $1.
 check_public_certificates() {
     local address deadline_s=$((SECONDS + 30))
-    for address in ledger-1.example.net:{7000,7100} game-a.example.net:{7300,7301,7600}; do
+    for address in ledger-1.example.net:{7000,7100} game-a.example.net:{7300,7301,7600} \
+        relay-1.example.net:7050; do
         until openssl s_client -connect "$address" -CAfile issuer.pem -verify_return_error </dev/null |
             openssl x509 -noout -serial | grep -qx "serial=0$1"; do
             ((SECONDS < deadline_s))
@@ -77,7 +78,7 @@ check_public_certificates() {
 }
 
 cp "$binary" bin/leasehold
-for host in ledger-{1..6} game-{a,b,c} replica-1 archive-{1,2}; do
+for host in ledger-{1..6} game-{a,b,c} replica-1 archive-{1,2} relay-1; do
     start_host "$host.example.net"
 done
 

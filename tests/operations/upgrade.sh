@@ -17,8 +17,8 @@ use_binary "$old_binary"
 for host in ledger-{1..5} game-a; do
     start_host "$host.example.net"
 done
-# The second executor shares a host with a voter, and the previous release has no archives.
-extract_code toml "Set up" | sed 's/game-b/ledger-1/; /^\[\[archive\]\]$/,+2d' >hosts.toml
+# The second executor shares a host with a voter, and the previous release has no archives or relays.
+extract_code toml "Set up" | sed -E 's/game-b/ledger-1/; /^\[\[(archive|relay)\]\]$/,+2d' >hosts.toml
 leasehold init
 mapfile -t nodes < <(ls deployment/nodes)
 deployment/manage install "${nodes[@]}"
