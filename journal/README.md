@@ -75,6 +75,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Ticks and acknowledgements on a core whose speed varies](program-speed.md)
 - [Replacing a running match's program](program-replacement.md)
 - [The encoding of updates](update-encoding.md)
+- [Relays](relays.md)
 - [The encoding of watches](watch-encoding.md)
 - [Seats, renewed tokens and stale inputs](seats.md)
 - [Presence and messages](presence.md)

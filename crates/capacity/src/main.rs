@@ -10,6 +10,7 @@ mod load;
 mod operations;
 mod probe;
 mod program_isolation;
+mod relay;
 mod valkey_cluster;
 mod workload;
 
@@ -76,6 +77,8 @@ enum Command {
     },
     /// Time the feed of changes against an etcd watch, a key's history and the sink instead.
     Feed(feed::FeedOptions),
+    /// Compare the cost of a relay's delivery with that of a bare `send` instead.
+    Relay(relay::RelayOptions),
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -150,6 +153,9 @@ fn main() -> Result<()> {
             failover::compare_failovers(&arguments.probe, faults.get())
         }
         Some(Command::Feed(options)) => {
+            options.print_comparison(&arguments.probe.leasehold.canonicalize()?)
+        }
+        Some(Command::Relay(options)) => {
             options.print_comparison(&arguments.probe.leasehold.canonicalize()?)
         }
         Some(Command::Operations) => {

@@ -7,6 +7,11 @@ use leasehold_client::{
     Client, ConnectionState, Delegation, Error, Event, EventStream, Profile, State, Transaction,
 };
 use leasehold_cluster::{ClusterOptions, NodeId, Proxies};
+use leasehold_net::{ClientConnection, write_frame};
+use leasehold_protocol::limits::MAX_RECORD_BYTES;
+use leasehold_protocol::wire::{
+    ObserverStart, RelayRequest, RelayResponse, decode_messages, decode_value, encode_value,
+};
 use leasehold_protocol::{Permission, PrincipalChange, Recipients, SigningKey};
 use tokio::time::timeout;
 
@@ -42,10 +47,8 @@ impl Spectator {
                 next.map_err(|_| anyhow::anyhow!("no event follows {:#?}", self.log))?;
             self.log.extend(match &event {
                 Event::Update(update) => {
-                    ensure!(
-                        update.sequence == self.state.sequence + 1,
-                        "{update:?} is not the next"
-                    );
+                    let expected = self.state.sequence + u64::from(update.addition.is_none());
+                    ensure!(update.sequence == expected, "{update:?} is not the next");
                     self.state.apply_update(update)?;
                     Some(format!("update {}", update.sequence))
                 }
@@ -86,6 +89,15 @@ impl Spectator {
 
 async fn set_score(game: &Delegation, score: u64) -> Result<leasehold_client::Applied> {
     Ok(game.apply(Transaction::new().put("match/score", score.to_le_bytes())).await?)
+}
+
+async fn wait_for_one_spectator(system: &System) -> Result<()> {
+    let count_spectators = |relay| Ok(system.get_relay_status(relay)?.spectator_count);
+    wait_until("one spectator", async || {
+        let count = RELAYS.into_iter().map(count_spectators).sum::<Result<u32>>()?;
+        Ok((count == 1).then_some(()))
+    })
+    .await
 }
 
 fn find_used_relay(system: &System) -> Result<NodeId> {
@@ -173,12 +185,7 @@ fn takes_another_relay_when_one_is_full_killed_or_paused() {
         let mut spectator = spectators.remove(0);
         drop(spectators);
         for (score, is_killed) in [(1, true), (2, false)] {
-            let count_spectators = |relay| Ok(system.get_relay_status(relay)?.spectator_count);
-            wait_until("one spectator", async || {
-                let count = RELAYS.into_iter().map(count_spectators).sum::<Result<u32>>()?;
-                Ok((count == 1).then_some(()))
-            })
-            .await?;
+            wait_for_one_spectator(system).await?;
             let relay = find_used_relay(system)?;
             if is_killed {
                 system.kill_node(relay)?
@@ -304,4 +311,137 @@ fn suspends_only_private_updates_without_blocks() {
         drop(partition);
         private.wait_for_score(1).await
     });
+}
+
+#[test]
+fn follows_an_addition_and_a_move_also_without_a_subscription() {
+    run_system(add_relays, async |system| {
+        let game = system.client.delegate("match").keys(["match/score"]).auto_resume(true).await?;
+        let token = game.issue_observer_token(VALIDITY)?;
+        let mut spectator = Spectator::join(&system.get_profile(), &token).await?;
+        let events = system.client.create_event_stream();
+        let listener = system.client.join(&token).events(&events, 0).await?;
+        game.add_keys(["match/extra"]).await?;
+        game.apply(Transaction::new().put("match/extra", [7])).await?;
+        spectator
+            .read_until(|spectator, _| spectator.state.get_value("match/extra").is_some())
+            .await?;
+
+        let started = game.get_placement();
+        system.drain_node(system.find_node(&started.executor).unwrap())?;
+        wait_until("the move", async || Ok((game.get_placement() != started).then_some(())))
+            .await?;
+        spectator.wait_until_open(&game).await?;
+        set_score(&game, 1).await?;
+        spectator.wait_for_score(1).await?;
+        let has_loss = |line: &String| line == "UpdatesDropped" || line.starts_with("rolled back");
+        assert!(!spectator.log.iter().any(has_loss), "{:#?}", spectator.log);
+
+        let has_score = async || {
+            Ok((listener.read().await?.get_integer("match/score") == Some(1)).then_some(()))
+        };
+        wait_until("the listener's read", has_score).await?;
+        game.send_message(Recipients::OBSERVERS, b"goal").await?;
+        loop {
+            match timeout(TIMEOUT, events.next_event()).await?.1 {
+                Event::Message { .. } => break,
+                event => {
+                    assert!(!matches!(event, Event::Update(_) | Event::UpdatesDropped), "{event:?}")
+                }
+            }
+        }
+        listener.detach();
+        timeout(TIMEOUT, listener.wait_until_closed()).await?;
+        wait_for_one_spectator(system).await
+    });
+}
+
+async fn send_raw_request(system: &System, payload: &[u8]) -> Result<ClientConnection> {
+    let profile = system.get_profile();
+    let stream = profile.create_connector()?.connect(&profile.relays[0]).await?;
+    let mut connection = ClientConnection::open(stream, profile.chain_id).await?;
+    write_frame(&mut connection.writer, payload).await?;
+    Ok(connection)
+}
+
+fn encode_observe(game: &Delegation, token: &str) -> Result<Vec<u8>> {
+    let start =
+        ObserverStart { position: None, min_delegation: game.get_number(), is_subscribed: true };
+    let token = leasehold_protocol::parse_token(token.as_bytes())?;
+    Ok(encode_value(&RelayRequest::Observe { token, start }))
+}
+
+#[test]
+fn interrupts_a_spectator_that_stops_reading_and_refuses_bad_requests() {
+    const UPDATE_COUNT: u64 = 4000;
+    run_system(
+        |options| options.relay_count = 1,
+        async |system| {
+            let game = system.client.delegate("match").keys(["state"]).await?;
+            let token = game.issue_observer_token(VALIDITY)?;
+            let observe = encode_observe(&game, &token)?;
+            let player_options =
+                leasehold_protocol::TokenOptions { may_finish: true, ..Default::default() };
+            let mut forged = observe.clone();
+            forged[observe.len() / 2] ^= 1;
+            for (payload, expected) in [
+                (vec![0xff; 9], "malformed"),
+                (encode_value(&[RelayRequest::Status, RelayRequest::Status]), "malformed"),
+                (forged, "unauthorized"),
+                (encode_observe(&game, &game.issue_token(1, &player_options)?)?, "unauthorized"),
+            ] {
+                let mut connection = send_raw_request(system, &payload).await?;
+                match decode_value(&connection.reader.read_frame().await?.unwrap())? {
+                    RelayResponse::Refused(error) => {
+                        assert_eq!(error.get_code(), expected, "{error}")
+                    }
+                    response => panic!("expected {expected}, received {response:?}"),
+                }
+                assert!(connection.reader.read_frame().await?.is_none());
+            }
+
+            let mut slow = send_raw_request(system, &observe).await?;
+            let mut fast = Spectator::join(&system.get_profile(), &token).await?;
+            let memory_bytes = system.get_usage(RELAYS[0]).peak_memory_bytes;
+            for sequence in 1..=UPDATE_COUNT {
+                game.apply(Transaction::new().put("state", vec![sequence as u8; MAX_RECORD_BYTES]))
+                    .await?;
+                fast.read_until(|spectator, _| spectator.state.sequence == sequence).await?;
+            }
+            let growth_bytes = system.get_usage(RELAYS[0]).peak_memory_bytes - memory_bytes;
+            assert!(
+                growth_bytes < UPDATE_COUNT * MAX_RECORD_BYTES as u64 / 3,
+                "it grew by {growth_bytes} bytes"
+            );
+            let mut next_sequence = None;
+            loop {
+                for response in decode_messages(&slow.reader.read_frame().await?.unwrap()) {
+                    match response? {
+                        RelayResponse::Opened { snapshot, .. }
+                            if snapshot.sequence == UPDATE_COUNT =>
+                        {
+                            return Ok(());
+                        }
+                        RelayResponse::Opened { snapshot, .. } => {
+                            next_sequence = Some(snapshot.sequence + 1)
+                        }
+                        RelayResponse::Update(update) => {
+                            assert_eq!(
+                                next_sequence.replace(update.sequence + 1),
+                                Some(update.sequence)
+                            );
+                            assert!(
+                                update.sequence < UPDATE_COUNT,
+                                "the relay has kept every update"
+                            );
+                        }
+                        RelayResponse::Interrupted => {
+                            write_frame(&mut slow.writer, &observe).await?
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        },
+    );
 }

@@ -1,0 +1,44 @@
+# Relays
+
+## Problem
+
+An executor refused the 1,025th observer, and one delivery costs about 10 µs of kernel time, so 100,000 spectators need ten cores that no executor has.
+Each observer also read the ledger at every change of its delegation.
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What a relay speaks | Its own messages, which are the events of one handle. The spectator's handle only removes repetitions. | The executor's protocol. Its client resolves every end and rollback on the ledger, and its channel IDs make each spectator's bytes differ. |
+| Its rights | It subscribes with the longest-lived token of its spectators, and renews that. | A principal that reads everything. It needs a key, a new permission and a rule in the executor, and a stolen one shows every match. |
+| Threads | One hub, and a shard per core that only copies bytes and verifies signatures | A subscription and a copy per core: 7 relays of 32 cores would be 224 observers. |
+| The owners' keys | One linearizable query of all principals per block. An unknown signer waits for the next one. | A query per token |
+| A slow spectator | The shard appends `Interrupted`, and the client observes again from its own position. | A position per connection, which every delivery would update |
+| A rollback that the relay did not follow | It reads the end and the kept state once per delegation. | Sending such spectators to the ledger, which is all of them after a zone's loss |
+| No relay answers | The open fails, or the handle keeps trying. | The executor as a fallback. Its players would pay for the relays' outage. |
+
+A relay is a client of the other nodes, and that protocol only grows. So `upgrade status` lists it, but it does not block `upgrade finalize`.
+A delayed token needs another source for the hub's mirror, and a delay in the key of an audience. The shards and the client need no change.
+
+## What the seeded test found
+
+`crates/relay/tests/seeded_faults` runs two relays and eight client cores against a model of the ledger and the executor. Five tests on real processes had passed before it.
+
+1. The hub closed each spectator at the outcome. One that its shard had just interrupted got `Finished` without the last updates or a notice. The outcome is now a broadcast.
+2. A spectator that had been rolled back moved to a relay that was behind, and was opened on the reverted delegation again. `Observe` now names the least delegation.
+3. The backlog was checked between broadcasts, and a hub that had been paused made one broadcast of 400 kB. Broadcasts are now cut at 16 kB.
+
+1,500 seeds pass, with 5.5 million updates, 92,000 gaps and 33,000 rollbacks. The three injected bugs `relay-*` fail seeds 0, 0 and 88.
+
+## Cost
+
+`scripts/compare-capacity relay`, with 8,000 spectators at 10 updates a second on loopback, without TLS, on a host with a load of 75:
+
+| The whole relay, µs per update | A bare `send` | Ratio |
+|---|---|---|
+| 9.8 | 9.3 | 1.05 |
+| 9.7 | 9.3 | 1.04 |
+| 9.7 | 8.6 | 1.12 |
+
+A notice of a commit waits for the next update, so there are 1.00 writes per update. Sent at once, 2.5 notices a second would make that 1.25.
+With 16,384 spectators of a small match a relay had 149 MB resident, 42 MB of which without any, and it refused the next one in 4 ms.
