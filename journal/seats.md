@@ -26,7 +26,7 @@ The simulator checks that a generation lies between the successful and the sent 
 ## Renewal
 
 Verifying the signature in the SDK would have added the verifier to the browser bundle. So the handle keeps its previous token until an executor has accepted the new one, and returns to it after a refusal.
-Without a channel the call succeeds at once. A forged token is then noticed only at the next open, and the handle's ledger reads use it until then.
+Without a channel the call succeeds at once. A forged token is then noticed only at the next open, or when the ledger [withholds a checkpoint](bugs/bug-332-invalid-renewal-closes-handle.md) from it.
 
 ## Stale inputs
 

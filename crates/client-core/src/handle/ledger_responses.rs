@@ -243,7 +243,10 @@ impl Handle {
             (Answer::Checkpoint(_), Phase::Ended(info))
                 if info.end.as_ref().is_some_and(|end| height < end.height) => {}
             (Answer::Checkpoint(Some(state)), _) if state.is_redacted => {
-                self.roll_back_without_state(context, state.sequence);
+                self.requests.redacted_tokens.extend(self.requests.fetch_token.take());
+                if self.find_fetch_token().is_none() {
+                    self.roll_back_without_state(context, state.sequence);
+                }
             }
             (Answer::Checkpoint(Some(mut state)), _) => {
                 if let Some(filter) = self.credential.create_read_filter(&state.keys) {

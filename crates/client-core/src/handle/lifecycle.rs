@@ -163,7 +163,9 @@ impl Handle {
     }
 
     pub(super) fn start_fetch(&mut self, context: &mut Context, query: Query) {
-        self.requests.start_fetch(context, self.get_member(), (query, &self.credential));
+        let token = self.find_fetch_token().cloned().map(Credential::Token);
+        let credential = token.as_ref().unwrap_or(&self.credential);
+        self.requests.start_fetch(context, self.get_member(), (query, credential));
     }
 
     pub(super) fn start_locating(&mut self, number: DelegationNumber, is_exact: bool) {

@@ -78,6 +78,15 @@ impl Handle {
         has_other_token
     }
 
+    /// Returns a token from which the ledger has not withheld a checkpoint. During a renewal either
+    /// may be the valid one.
+    pub(super) fn find_fetch_token(&self) -> Option<&Bytes> {
+        let Credential::Token(current) = &self.credential else { return None };
+        let is_usable = |token: &&Bytes| !self.requests.redacted_tokens.contains(token);
+        let previous = self.renewal.as_ref().map(|renewal| &renewal.previous);
+        Some(current).filter(is_usable).or(previous.filter(is_usable))
+    }
+
     /// Without a channel, a call succeeds: the next open uses its token.
     pub(super) fn answer_renewal(&mut self, context: &mut Context, result: Result<()>) {
         if self.renewal.as_mut().is_some_and(|renewal| std::mem::take(&mut renewal.is_awaited)) {

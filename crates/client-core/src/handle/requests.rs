@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_protocol::{DelegationNumber, Height, Query, Time};
 
 use crate::batches::Member;
@@ -61,6 +62,9 @@ pub(super) struct Requests {
     pub fetch: Request,
     /// The delegation of the last fetch, if that is a `Query::Checkpoint`.
     pub fetched_checkpoint: Option<DelegationNumber>,
+    /// The token of the last fetch, and those from which the ledger has withheld a checkpoint.
+    pub fetch_token: Option<Bytes>,
+    pub redacted_tokens: Vec<Bytes>,
     /// Whether the kept state of the recoverable delegation allows a replay, once it is fetched.
     pub allows_replay: Option<bool>,
     pub resume: Request,
@@ -84,6 +88,8 @@ impl Requests {
             poll_at: Time::ZERO,
             fetch: Request::DUE,
             fetched_checkpoint: None,
+            fetch_token: None,
+            redacted_tokens: Vec::new(),
             allows_replay: None,
             resume: Request::DUE,
             resume_validity: None,
@@ -119,6 +125,9 @@ impl Requests {
         if self.fetch.try_start(context.environment.now) {
             self.fetched_checkpoint =
                 if let Query::Checkpoint(number) = query { Some(number) } else { None };
+            if let Credential::Token(token) = credential {
+                self.fetch_token = Some(token.clone());
+            }
             context.batches.queue_fetch(member, query, credential.clone());
         }
     }

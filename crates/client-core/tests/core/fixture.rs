@@ -62,6 +62,9 @@ pub struct Fixture {
     pub has_checkpoints: bool,
     /// That of every delegation, except for its sequence.
     pub checkpoint: CommittedState,
+    /// Its holder gets redacted checkpoints.
+    pub invalid_token: Option<bytes::Bytes>,
+    last_token: bytes::Bytes,
     /// That of the executor's snapshots.
     pub addition_count: u32,
     /// The next answer with a checkpoint is from the preceding height, and is empty.
@@ -129,6 +132,8 @@ impl Fixture {
                 allows_replay: true,
                 is_redacted: false,
             },
+            invalid_token: None,
+            last_token: Default::default(),
             addition_count: 0,
             received_bytes: BTreeMap::new(),
             delays_next_checkpoint: false,
@@ -361,7 +366,8 @@ impl Fixture {
             LedgerRequest::Watch { id, .. } => {
                 return self.watches.push_back((self.now, connection, id));
             }
-            LedgerRequest::Cancel { .. } | LedgerRequest::Authenticate(_) => return,
+            LedgerRequest::Authenticate(token) => return self.last_token = token,
+            LedgerRequest::Cancel { .. } => return,
             request => panic!("unexpected request {request:?}"),
         };
         self.send_message(connection, &response);
@@ -404,7 +410,8 @@ impl Fixture {
             }
             Query::Checkpoint(number) => {
                 let sequence = self.delegations[&number.0].committed_sequence;
-                let checkpoint = CommittedState { sequence, ..self.checkpoint.clone() };
+                let mut checkpoint = CommittedState { sequence, ..self.checkpoint.clone() };
+                checkpoint.is_redacted |= self.invalid_token.as_ref() == Some(&self.last_token);
                 Answer::Checkpoint(self.has_checkpoints.then_some(checkpoint))
             }
             Query::Records(_) => Answer::Records(Default::default()),

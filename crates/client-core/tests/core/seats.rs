@@ -9,7 +9,8 @@ use leasehold_client_core::{
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{CloseReason, ExecutorRequest, ExecutorResponse, Open};
 use leasehold_protocol::{
-    Access, DelegationNumber, Error, Height, Rule, Sequence, SlotIndex, Token, TokenOptions,
+    Access, Continuation, DelegationNumber, Error, Height, Rule, Sequence, SlotIndex, Token,
+    TokenOptions,
 };
 
 use crate::fixture::Fixture;
@@ -106,6 +107,21 @@ fn sends_a_token_that_was_renewed_during_an_open() {
     let opened = Box::new(create_opened(&open, Sequence(0), 0));
     fixture.send_from_executor(ExecutorResponse::Opened { channel: open.channel, opened });
     assert_eq!(take_renewals(&mut fixture), [token]);
+}
+
+#[test]
+fn gets_the_state_of_a_rollback_if_either_token_of_a_renewal_is_valid() {
+    for invalid_height in [1000, 2000] {
+        let (mut fixture, id) = open_handle(true, HandleOptions::default());
+        submit_input(&mut fixture, id);
+        take_slot_numbers(&mut fixture);
+        acknowledge_run(&mut fixture, 0, 1, 1);
+        fixture.invalid_token = Some(create_token(&fixture, 0, invalid_height));
+        fixture.core.renew_token(fixture.now, id, create_token(&fixture, 0, 2000)).unwrap();
+        revert_delegations(&mut fixture, Continuation::Resumable);
+        fixture.advance_time(BLOCK_TIME);
+        assert_eq!(take_outcomes(&mut fixture), ["applied 1..=1", "rolled back 1..=1"]);
+    }
 }
 
 #[test]
