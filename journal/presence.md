@@ -21,7 +21,7 @@ A message takes the path of an update: the same gate, window and queue, with one
 | No timeout while the executor hears no client | The last player of an idle executor would stay connected. A connection that closes alone, with no other within 500 ms, therefore counts. |
 | A sequence for every change | Each reconnect of a program without handlers would be an update for all subscribers. A change without writes is a log entry and a field of the checkpoint, which may have no transaction. A module that neither exports the handler nor imports the view gets neither. |
 | Queue messages in the handle | A repetition after a reconnect breaks at most once, and stale chat is useless. So a message can pass transactions that wait in the handle. |
-| Drop messages to a slow receiver | It needs a second kind of queue. The sender's rates bound them instead. |
+| Drop messages to a slow receiver | Rejected at first, in favor of the sender's rates. Those let one player [flood another](bugs/bug-329-messages-starve-slower-player.md), so the excess is dropped now. |
 
 ## Measured
 

@@ -303,6 +303,11 @@ impl Engine {
         self.channels.connections[id].record_input(byte_count, now);
     }
 
+    /// Reports that input has arrived on a socket that the driver may not read yet.
+    pub fn record_unread_input(&mut self, id: ConnectionId, now: Time) {
+        self.channels.connections[id].unread_input_time = now;
+    }
+
     /// Precedes `take_output`, whose heartbeat says for how long the socket has had nothing to read.
     #[inline]
     pub fn check_unread_input(

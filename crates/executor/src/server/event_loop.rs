@@ -254,6 +254,10 @@ impl EventLoop {
         client.is_read_closed |= event.is_read_closed() || event.is_error();
         client.is_readable |= event.is_readable() || client.is_read_closed;
         if client.has_unsent_output() {
+            // Its input may wait until it has read that output.
+            if let Some(id) = client.get_connection().filter(|_| event.is_readable()) {
+                self.context.engine.record_unread_input(id, self.context.now);
+            }
             self.write_client(index);
         } else {
             self.queue_client(index);

@@ -146,3 +146,43 @@ fn encodes_a_message_for_each_channel_as_its_response() {
         );
     }
 }
+
+/// Reports the messages that client 1 has received as consumed. Returns their writers.
+fn consume_messages(lobby: &mut Lobby) -> Vec<Option<SlotIndex>> {
+    let mut writers = Vec::new();
+    while !lobby.clients[1].responses.is_empty() {
+        if let Response::Message { writer, payload, .. } = lobby.clients[1].responses.remove(0) {
+            writers.push(writer);
+            let cost = get_update_cost(payload);
+            lobby.send_requests(1, &[ExecutorRequest::Consumed { channel: 0, cost }]);
+        }
+    }
+    writers
+}
+
+#[test]
+fn discards_only_the_excess_of_a_players_messages_and_only_for_a_slow_recipient() {
+    let (recipients, payload) = (Recipients::from_slots(&[2]).unwrap(), &[0; MAX_MESSAGE_BYTES]);
+    for (delay_blocks, expected_count) in [(2, 21), (3, 8)] {
+        let mut lobby = start_clients(false);
+        let other = lobby.open_player(3);
+        let send_large =
+            |lobby: &mut Lobby| assert_eq!(send_message(lobby, 0, recipients, payload), None);
+        (0..20).for_each(|_| send_large(&mut lobby));
+        assert_eq!(send_message(&mut lobby, other, recipients, b"chat"), None);
+        assert_eq!(send_message(&mut lobby, 2, recipients, payload), None);
+        lobby.run_blocks(delay_blocks);
+        send_large(&mut lobby);
+        let (large, others): (Vec<_>, Vec<_>) =
+            consume_messages(&mut lobby).into_iter().partition(|&writer| writer == Some(1));
+        assert_eq!((large.len(), others), (expected_count, vec![Some(3), None]));
+
+        // The first message is within the assured rate again.
+        lobby.run_blocks(25);
+        (0..2).for_each(|_| send_large(&mut lobby));
+        assert_eq!(consume_messages(&mut lobby).len(), if expected_count == 8 { 1 } else { 2 });
+        lobby.run_blocks(150);
+        (0..2).for_each(|_| send_large(&mut lobby));
+        assert_eq!(consume_messages(&mut lobby).len(), 2);
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leasehold_executor::engine::ConnectionId;
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
@@ -303,4 +304,40 @@ fn limits_the_reconnects_of_a_token() {
     assert_eq!(count, 11);
     lobby.run_blocks(1);
     assert_eq!(reconnect(&mut lobby), None);
+}
+
+#[test]
+fn counts_no_silence_of_all_players_while_no_report_can_arrive() {
+    let mut lobby = start_players(|request| request);
+    lobby.clients.iter_mut().for_each(|client| client.is_silent = true);
+    let owner = lobby.open_owner();
+    lobby.run_blocks(6);
+    // The executor is not suspended yet.
+    for _ in 0..7 {
+        lobby.cluster.advance_time(Duration::from_millis(400));
+        lobby.send_requests(owner, &[ExecutorRequest::Ping]);
+    }
+    lobby.run_blocks(TIMEOUT_BLOCKS - 2);
+    assert_eq!(lobby.list_views(owner, 0), [BOTH]);
+    lobby.run_blocks(3);
+    assert_eq!(lobby.list_views(owner, 0), [BOTH, 0]);
+}
+
+#[test]
+fn hears_a_client_with_unread_responses_only_while_its_input_arrives() {
+    let mut lobby = start_players(|request| request);
+    let connection = std::mem::replace(&mut lobby.clients[1].connection, ConnectionId::MAX);
+    lobby.clients[1].is_silent = true;
+    let fixture = &mut lobby.cluster.executors[0];
+    let refused = ExecutorRequest::Apply { channel: 0, number: 9, operations: &[] };
+    fixture.send_requests(connection, &vec![refused; 200_000]);
+    for _ in 0..2 * TIMEOUT_BLOCKS {
+        let fixture = &mut lobby.cluster.executors[0];
+        fixture.engine.record_unread_input(connection, fixture.now);
+        lobby.run_blocks(1);
+    }
+    assert!(!lobby.cluster.executors[0].engine.is_accepting_input(connection));
+    assert_eq!(lobby.list_views(0, 0), [FIRST, BOTH]);
+    lobby.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(lobby.list_views(0, 0), [FIRST, BOTH, FIRST]);
 }

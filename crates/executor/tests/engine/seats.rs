@@ -85,3 +85,18 @@ fn a_renewed_channel_outlives_its_first_token_and_a_refused_renewal_changes_noth
     fixture.run_blocks(4);
     assert!(matches!(fixture.expect_close(&writer), CloseReason::Error(Error::Unauthorized(_))));
 }
+
+#[test]
+fn a_new_player_does_not_wait_for_the_rate_that_the_previous_one_has_used() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let (mut first, _) = fixture.open_channel(create_seat_open(assignment, 0, 1)).unwrap();
+    let operations = encode_put(0, &[0; 16_000]).repeat(30);
+    for _ in 0..2 {
+        fixture.apply(&mut first, &operations).unwrap();
+    }
+    assert!(matches!(fixture.apply(&mut first, &operations), Err(Error::Overloaded { .. })));
+    reset_slot(&mut fixture, assignment, 0);
+    let (mut second, _) = fixture.open_with_fence(create_seat_open(assignment, 1, 2)).unwrap();
+    assert_eq!(fixture.apply(&mut second, &encode_put(0, b"a")), Ok(Sequence(3)));
+}

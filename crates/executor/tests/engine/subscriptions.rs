@@ -300,3 +300,21 @@ fn continues_a_subscription_on_the_promoted_standby() {
     let second = cluster.open_channel(STANDBY, open).unwrap().1;
     assert_eq!(check_continuation(&first.snapshot, &second), [1, 2, 3]);
 }
+
+#[test]
+fn continues_a_subscription_on_a_standby_that_has_replayed_more_than_its_tail() {
+    use crate::standby::{PRIMARY, STANDBY, start_match};
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    cluster.open_channel(PRIMARY, create_subscription(assignment)).unwrap();
+    (0..40).for_each(|byte| cluster.apply_put(PRIMARY, &mut writer, &[byte; 1000]));
+    let first = cluster.open_channel(PRIMARY, create_subscription(assignment)).unwrap().1;
+    cluster.kill_executor(PRIMARY);
+    cluster.exchange_messages();
+    cluster.seal_block(None);
+    let (_, mut writer, _) = cluster.reopen_writer(assignment);
+    cluster.apply_put(STANDBY, &mut writer, b"before the subscriber is back");
+    let assignment = Assignment { lease: cluster.get_group(assignment).primary, ..assignment };
+    let open = create_continuation(assignment, &first.snapshot);
+    let second = cluster.open_channel(STANDBY, open).unwrap().1;
+    assert_eq!(check_continuation(&first.snapshot, &second), [41]);
+}

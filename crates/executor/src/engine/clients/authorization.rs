@@ -35,7 +35,9 @@ impl VerifiedToken {
     fn get_holder(&self) -> Option<Holder> {
         match self.token.access {
             Access::Owner { .. } | Access::Reader => None,
-            Access::Writer { origin, slot, .. } => Some(Holder::Writer { origin, slot }),
+            Access::Writer { origin, slot, ref scope } => {
+                Some(Holder::Writer { origin, slot, generation: scope.slot_generation })
+            }
             Access::Observer { .. } => {
                 let suffix = self.encoding.last_chunk().expect("a token ends with its signature");
                 Some(Holder::Observer { token_id: u64::from_le_bytes(*suffix) })
@@ -253,6 +255,11 @@ impl Authorization {
             }
             _ => Err(Error::Unauthorized("the token does not allow messages".to_owned())),
         }
+    }
+
+    /// Follows `admit_message`. Returns whether a slow recipient need not get the message.
+    pub fn is_message_optional(&self, limiter: &mut RateLimiter, cost: u32, now: Time) -> bool {
+        self.get_holder().is_some_and(|holder| !limiter.assure_message(holder, cost, now))
     }
 
     /// Charges an open that connects a slot to the token's rate limit.

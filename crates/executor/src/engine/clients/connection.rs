@@ -63,6 +63,8 @@ pub(in crate::engine) enum MessageKind {
     Update {
         cost: u32,
         priority: Priority,
+        /// A message that a slow recipient need not get.
+        is_optional: bool,
     },
     Watermark,
     Notice,
@@ -77,6 +79,10 @@ impl MessageKind {
     #[inline(always)]
     pub fn get_cost(self) -> u32 {
         if let Self::Update { cost, .. } = self { cost } else { 0 }
+    }
+
+    pub fn is_optional(self) -> bool {
+        matches!(self, Self::Update { is_optional: true, .. })
     }
 
     /// Whether a subscriber would see a gap if this message followed a dropped update.
@@ -153,6 +159,8 @@ pub(in crate::engine) struct Connection {
     input_gap: (Time, Time),
     pub ping_time: Time,
     pub input_time: Time,
+    /// When the socket last got input that has to wait.
+    pub unread_input_time: Time,
     pub echo: EchoState,
     pub timing: OutputTiming,
 }
@@ -296,9 +304,25 @@ impl Connection {
         }
     }
 
-    pub fn release_window(&mut self, id: ChannelId, cost: u32) {
+    /// Returns whether the output has grown.
+    pub fn release_window(&mut self, id: ChannelId, cost: u32, now: Time) -> bool {
+        let length = self.output.len();
         if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
-            self.blocked.release_window((id, window), cost, &mut self.output);
+            self.blocked.release_window((id, window), cost, now, &mut self.output);
+        }
+        self.output.len() > length
+    }
+
+    pub fn accepts_optional_messages(&self, now: Time) -> bool {
+        now >= self.blocked.optional_resume_time
+    }
+
+    /// Returns when the client was last known to be there.
+    pub fn get_heard_time(&self, now: Time) -> Time {
+        // The socket is not read meanwhile. Unless the client has to read first, that is not its fault.
+        match !self.backlog.is_empty() && self.output.len() < PAUSE_OUTPUT_BYTES {
+            true => now,
+            false => self.input_time.max(self.unread_input_time),
         }
     }
 

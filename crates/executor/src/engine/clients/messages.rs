@@ -2,10 +2,11 @@
 //! the group's gate, and within each channel's window.
 
 use leasehold_protocol::wire::get_update_cost;
-use leasehold_protocol::{Recipients, SlotIndex};
+use leasehold_protocol::{Recipients, SlotIndex, Time};
 
 use super::channels::{Channels, select_priority};
-use super::connection::MessageKind;
+use super::connection::{ChannelAddress, MessageKind};
+use super::connections::Priority;
 use crate::engine::state::delegation::Delegation;
 
 /// What examining a channel counts toward a turn.
@@ -15,6 +16,8 @@ pub(in crate::engine) struct Message<'a> {
     pub writer: Option<SlotIndex>,
     pub recipients: Recipients,
     pub payload: &'a [u8],
+    /// The present time, if a slow recipient need not get the message.
+    pub optional_time: Option<Time>,
 }
 
 impl Channels {
@@ -22,7 +25,7 @@ impl Channels {
     pub fn publish_message(
         &mut self,
         delegation: &Delegation,
-        Message { writer, recipients, payload }: Message<'_>,
+        Message { writer, recipients, payload, optional_time }: Message<'_>,
         is_from_tick: bool,
     ) -> usize {
         let priority = select_priority(delegation, is_from_tick);
@@ -38,13 +41,28 @@ impl Channels {
             };
             let (gate, priority) =
                 (channel.gate, priority.demote_for_observer(channel.slot.is_none()));
-            let kind = MessageKind::Update { cost: get_update_cost(payload), priority };
-            if is_recipient && self.admit_update(address, payload, &mut work_bytes) {
+            let (cost, is_optional) = (get_update_cost(payload), optional_time.is_some());
+            let kind = MessageKind::Update { cost, priority, is_optional };
+            if is_recipient
+                && optional_time.is_none_or(|now| self.admit_optional_message(address, now))
+                && self.admit_update(address, payload, &mut work_bytes)
+            {
                 let append = |output: &mut _| encoding.append_for_channel(address.channel, output);
                 self.send_encoding(gate, address, kind, append);
             }
         }
         self.message_encoding = encoding;
         work_bytes
+    }
+
+    fn admit_optional_message(&mut self, address: ChannelAddress, now: Time) -> bool {
+        let connection = &mut self.connections[address.connection];
+        // A client that is far behind reports no consumption for seconds.
+        let has_released = connection.release_window(address.channel, 0, now);
+        let is_admitted = connection.accepts_optional_messages(now);
+        if has_released {
+            self.connections.queue_output(address.connection, Priority::Response);
+        }
+        is_admitted
     }
 }

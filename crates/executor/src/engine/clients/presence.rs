@@ -3,6 +3,7 @@
 //! A release, a reset and the end of a token disconnect a slot at once. Anything else, a closed connection
 //! included, is silence, and may be this executor's own fault. So silence counts only while the
 //! executor applies transactions, hears some client, and has no report that it is unreachable.
+//! Unless it hears another player, it must also hear the ledger, through which reports arrive.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +31,10 @@ const SCAN_PERIOD: Duration = Duration::from_millis(200);
 const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Connections that close within this time of each other may have been reset by a proxy.
 const COMMON_LOSS_INTERVAL: Duration = Duration::from_millis(500);
+/// With an older last block, a report may be waiting for the ledger.
+const MAX_BLOCK_AGE: Duration = Duration::from_millis(700);
+/// After a longer time between two blocks, the players need time to repeat their reports.
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(1500);
 /// A failover gives thousands of delegations the same deadline.
 const MAX_CHECKS_PER_TURN: usize = 128;
 
@@ -48,6 +53,10 @@ pub(in crate::engine) struct PresenceMonitor {
     has_clients: bool,
     /// When a connection that was not silent last closed, and whether no other did at that time.
     last_loss: (Time, bool),
+    /// The feed's height, when it was first seen, and whether it came late.
+    last_block: (Height, Time, bool),
+    /// The end of the last interruption of the feed. A run of slow blocks is only one.
+    feed_resume_time: Time,
 }
 
 /// The engine's state that decides whether silence counts.
@@ -56,11 +65,6 @@ pub(in crate::engine) struct PresenceContext<'a> {
     pub height: Height,
     pub is_suspended: bool,
     pub is_reported: &'a dyn Fn(DelegationNumber) -> bool,
-}
-
-/// The executor does not read from a connection with a backlog.
-fn get_heard_time(connection: &Connection, now: Time) -> Time {
-    if connection.backlog.is_empty() { connection.input_time } else { now }
 }
 
 impl PresenceMonitor {
@@ -116,6 +120,21 @@ impl PresenceMonitor {
             delegation.presence.lost_channels.push(LostChannel { slot, heard_time });
             self.request_check((channel.delegation, delegation), heard_time + SILENCE_TIMEOUT);
         }
+    }
+
+    fn record_height(&mut self, height: Height, now: Time) {
+        let (last_height, time, was_late) = self.last_block;
+        if height != last_height {
+            let is_late = now - time > MAX_BLOCK_INTERVAL;
+            self.last_block = (height, now, is_late);
+            if is_late && !was_late {
+                self.feed_resume_time = now;
+            }
+        }
+    }
+
+    fn is_feed_interrupted(&self, now: Time) -> bool {
+        now - self.last_block.1 > MAX_BLOCK_AGE || now < self.feed_resume_time + SILENCE_TIMEOUT
     }
 
     /// Whether this executor is known to have been reachable during a silence from `start` to `end`.
@@ -188,6 +207,7 @@ impl Channels {
 
     /// Does what `PresenceMonitor::get_deadline` has announced.
     pub fn check_presence(&mut self, delegations: &mut Delegations, context: &PresenceContext<'_>) {
+        self.presence.record_height(context.height, context.now);
         if context.now >= self.presence.scan_time + SCAN_PERIOD {
             self.scan_connections(delegations, context.now);
         }
@@ -215,7 +235,7 @@ impl Channels {
         let previous_heard_time = monitor.heard_time;
         monitor.has_clients = false;
         for connection in self.connections.iter_mut().filter(|other| other.has_had_channels()) {
-            let heard_time = get_heard_time(connection, now);
+            let heard_time = connection.get_heard_time(now);
             let is_heard = connection.contact_time.is_some() && heard_time > monitor.heard_time;
             if (is_heard || !monitor.has_clients) && connection.has_channels() {
                 monitor.has_clients = true;
@@ -245,17 +265,14 @@ impl Channels {
     ) {
         // Each has its slots, the start of their silence, and whether their connection has closed.
         let mut silences = SmallVec::<[(u64, Time, bool); 8]>::new();
-        let (mut heard_slots, mut is_any_heard) = (0, false);
+        let (mut heard_slots, mut is_any_heard, mut is_player_heard) = (0, false, false);
         for &address in &delegation.channels {
-            let heard_time = get_heard_time(&self.connections[address.connection], now);
+            let heard_time = self.connections[address.connection].get_heard_time(now);
             let is_heard = now - heard_time < MIN_SILENCE;
             is_any_heard |= is_heard;
-            match self
-                .connections
-                .get_channel(address)
-                .slot
-                .map(|slot| delegation.get_slot_index(slot))
-            {
+            let channel = self.connections.get_channel(address);
+            is_player_heard |= is_heard && channel.authorization.is_player();
+            match channel.slot.map(|slot| delegation.get_slot_index(slot)) {
                 Some(slot) if is_heard => heard_slots |= 1 << slot,
                 Some(slot) if delegation.presence.is_connected(slot) => {
                     silences.push((1 << slot, heard_time, false));
@@ -281,6 +298,7 @@ impl Channels {
             delegation.presence.restart_time = now + SCAN_PERIOD;
         }
         let restart_time = delegation.presence.restart_time.max(self.presence.restart_time);
+        let may_miss_report = !is_player_heard && self.presence.is_feed_interrupted(now);
         let (mut expired_slots, mut check_time) = (0, Time::MAX);
         for (slots, heard_time, is_closed) in silences.into_iter().filter(|silence| silence.0 != 0)
         {
@@ -288,7 +306,8 @@ impl Channels {
             let timeout = start + SILENCE_TIMEOUT;
             let end =
                 if is_any_heard || is_closed { timeout } else { timeout + OWNER_REPORT_DELAY };
-            let is_expired = now >= end && self.presence.was_reachable(start, end);
+            let is_expired =
+                now >= end && !may_miss_report && self.presence.was_reachable(start, end);
             expired_slots |= if is_expired { slots & !awaited_slots } else { 0 };
             check_time = check_time.min(match now {
                 _ if is_expired && slots & awaited_slots == 0 => Time::MAX,

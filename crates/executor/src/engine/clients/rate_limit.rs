@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::{DelegationNumber, Error, Scope, SlotIndex, Time};
+use leasehold_protocol::{DelegationNumber, Error, Scope, SlotGeneration, SlotIndex, Time};
 use rustc_hash::FxHashMap;
 
 /// A holder that was idle may use this much of its rate at once, such as after a reconnect.
@@ -13,13 +13,15 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const READ_BYTES_PER_S: u32 = 8 * 1024 * 1024;
 /// Each connect and disconnect costs a call of the program, and an event for every player.
 const CONNECTS_PER_S: u32 = 5;
+/// A holder's messages beyond this rate do not reach a client that cannot keep up with them.
+const ASSURED_MESSAGE_BYTES_PER_S: u32 = 4 * 1024;
 const MIN_PRUNE_LENGTH: usize = 1024;
 
 /// Whose limits a channel uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(in crate::engine) enum Holder {
-    /// Every token of one slot.
-    Writer { origin: DelegationNumber, slot: SlotIndex },
+    /// Every token of one slot, until its reset.
+    Writer { origin: DelegationNumber, slot: SlotIndex, generation: SlotGeneration },
     /// Every copy of one token, which a part of its signature identifies.
     Observer { token_id: u64 },
 }
@@ -48,6 +50,7 @@ struct Usage {
     written_bytes: Bucket,
     read_bytes: Bucket,
     connects: Bucket,
+    assured_messages: Bucket,
 }
 
 #[derive(Default)]
@@ -95,11 +98,23 @@ impl RateLimiter {
         Ok(())
     }
 
+    /// Returns whether a message with `cost` is within `ASSURED_MESSAGE_BYTES_PER_S`.
+    pub fn assure_message(&mut self, holder: Holder, cost: u32, now: Time) -> bool {
+        let bucket = &mut self.get_usage(holder, now).assured_messages;
+        let is_assured = bucket.get_delay(now).is_zero();
+        if is_assured {
+            bucket.charge_amount(cost as usize, ASSURED_MESSAGE_BYTES_PER_S, now);
+        }
+        is_assured
+    }
+
     #[inline]
     fn get_usage(&mut self, holder: Holder, now: Time) -> &mut Usage {
         if self.usages.len() >= self.prune_length {
-            self.usages.retain(|_, Usage { transactions, written_bytes, read_bytes, connects }| {
-                [transactions, written_bytes, read_bytes, connects]
+            self.usages.retain(|_, usage| {
+                let Usage { transactions, written_bytes, read_bytes, connects, assured_messages } =
+                    usage;
+                [transactions, written_bytes, read_bytes, connects, assured_messages]
                     .iter()
                     .any(|bucket| bucket.full_at > now)
             });

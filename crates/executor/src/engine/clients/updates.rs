@@ -108,7 +108,7 @@ impl Channels {
                 0 => priority.demote_for_observer(channel.slot.is_none()),
                 delay_ms => Priority::Deadline(now + Duration::from_millis(delay_ms.into())),
             };
-            let kind = MessageKind::Update { cost, priority };
+            let kind = MessageKind::Update { cost, priority, is_optional: false };
             self.send_encoding(channel.gate, address, kind, |output| {
                 append_update_header(output, address.channel);
                 output.extend_from_slice(encoding);

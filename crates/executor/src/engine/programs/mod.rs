@@ -245,7 +245,8 @@ impl Programs {
         is_from_tick: bool,
     ) -> usize {
         let publish = |(recipients, payload): &(_, Vec<u8>)| {
-            let message = Message { writer: None, recipients: *recipients, payload };
+            let message =
+                Message { writer: None, recipients: *recipients, payload, optional_time: None };
             channels.publish_message(delegation, message, is_from_tick)
         };
         self.output.messages.iter().map(publish).sum()

@@ -1,6 +1,6 @@
 //! The path of a client's message.
 
-use leasehold_protocol::wire::{ChannelId, ExecutorResponse};
+use leasehold_protocol::wire::{ChannelId, ExecutorResponse, get_update_cost};
 use leasehold_protocol::{Error, Recipients, check_message_size};
 
 use super::turn::{LARGE_FAN_OUT_BYTES, Turn};
@@ -38,12 +38,19 @@ impl Turn<'_> {
                 ));
             }
             let size = (payload.len(), writer.is_some());
-            channel.authorization.admit_message(&mut tokens.limiter, size, self.now)
+            channel.authorization.admit_message(&mut tokens.limiter, size, self.now)?;
+            let cost = get_update_cost(payload);
+            Ok(channel.authorization.is_message_optional(&mut tokens.limiter, cost, self.now))
         });
         let work_bytes = match result {
-            Ok(()) => self.channels.publish_message(
+            Ok(is_optional) => self.channels.publish_message(
                 delegation,
-                Message { writer, recipients, payload },
+                Message {
+                    writer,
+                    recipients,
+                    payload,
+                    optional_time: is_optional.then_some(self.now),
+                },
                 false,
             ),
             Err(_) => 0,

@@ -186,7 +186,7 @@ impl Turn<'_> {
             }
             ExecutorRequest::Release { channel } => self.release_channel(channel),
             ExecutorRequest::Consumed { channel, cost } => {
-                self.channels.connections[self.connection].release_window(channel, cost);
+                self.channels.connections[self.connection].release_window(channel, cost, self.now);
                 self.channels.connections.queue_output(self.connection, Priority::Response);
             }
             ExecutorRequest::OpenStream(open) => self.open_stream(open),

@@ -44,6 +44,8 @@ impl UpdateLog {
 
     /// For a primary, whose `machine` is at the log's end. A standby passes `None`.
     pub fn with_base(mut self: Box<Self>, machine: Option<&DelegationMachine>) -> Box<Self> {
+        // A standby has no subscribers, and those of a promoted one have yet to arrive.
+        self.idle_segment_count = 0;
         self.base =
             machine.map(|machine| (machine.get_keys().clone(), machine.get_records().clone()));
         self
