@@ -6,6 +6,7 @@ use leasehold_protocol::*;
 
 use crate::client::*;
 use crate::lobby::{Lobby, create_sender_options};
+use crate::programs::create_match;
 
 /// Clients 0 and 1 hold the slots 1 and 2, client 2 is the owner, and client 3 a spectator.
 fn start_clients(has_standby: bool) -> Lobby {
@@ -185,4 +186,21 @@ fn discards_only_the_excess_of_a_players_messages_and_only_for_a_slow_recipient(
         (0..2).for_each(|_| send_large(&mut lobby));
         assert_eq!(consume_messages(&mut lobby).len(), 2);
     }
+}
+
+#[test]
+fn does_not_hold_a_message_for_a_tick_that_its_recipient_does_not_get() {
+    let module = wat::parse_str(include_str!("lobby.wat")).unwrap();
+    let period = Some(std::time::Duration::from_millis(100));
+    let mut lobby = Lobby::start_with_module(&module, |_| create_match("m", &module, period));
+    let (sender, open) = (lobby.open_player(1), lobby.create_open(2, &create_sender_options()));
+    let fixture = &mut lobby.cluster.executors[lobby.clients[sender].executor];
+    let recipient = fixture.open_channel(open).unwrap().0.connection;
+    let crowd = [(); 200].map(|()| fixture.engine.open_connection(fixture.now));
+    crowd.into_iter().chain([recipient]).for_each(|id| _ = fixture.receive_responses(id));
+    let recipients = Recipients::from_slots(&[2]).unwrap();
+    let message = ExecutorRequest::SendMessage { channel: 0, recipients, payload: b"m" };
+    fixture.send_requests(lobby.clients[sender].connection, &[message]);
+    let mut served = std::iter::from_fn(|| fixture.engine.poll_response_connection());
+    assert!(served.any(|connection| connection == recipient));
 }

@@ -51,6 +51,7 @@ pub(in crate::engine) struct Channel {
     pub deferred_read_count: u8,
     /// The `last_number` of its `AnnounceReplay`, or 0.
     pub last_replayed_number: u64,
+    pub is_subscribed: bool,
     /// That of its subscription, or 0.
     pub update_interval_ms: u16,
 }

@@ -39,6 +39,11 @@ impl Channels {
                 Some(position) => recipients.slots >> delegation.get_slot_index(position) & 1 == 1,
                 None => recipients.has_observers && !channel.authorization.is_player(),
             };
+            // Only a subscriber gets the tick that the message would accompany.
+            let priority = match priority {
+                Priority::BeforeTick if !channel.is_subscribed => Priority::Response,
+                priority => priority,
+            };
             let (gate, priority) =
                 (channel.gate, priority.demote_for_observer(channel.slot.is_none()));
             let (cost, is_optional) = (get_update_cost(payload), optional_time.is_some());

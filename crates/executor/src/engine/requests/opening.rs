@@ -266,6 +266,7 @@ impl Opening<'_> {
             gate,
             deferred_read_count: 0,
             last_replayed_number: 0,
+            is_subscribed: subscription.is_some(),
             update_interval_ms: subscription
                 .map_or(0, |subscription| subscription.update_interval_ms),
         };
