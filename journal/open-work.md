@@ -49,6 +49,13 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Blocks are not copied, so an archive that lost its disk has backups only from then on.
 - The simulator checks the changes, but does not run the archiver. No size beyond the page cache was measured ([measurements](archive.md#measurements)).
 
+## Relays
+
+- The simulator runs no relay. Their seeded test has a model of the ledger and the executor, without failovers, additions or messages.
+- When the key that signed a relay's own token is withdrawn, its executor closes the subscription. All spectators of that delegation then reconnect, and may be told of dropped updates.
+- A relay reads all principals once per block. Its reads of the state are limited per connection, and not per token.
+- A delivery's cost is measured only without TLS and WebSocket. No test has a relay in C or C#, in a rolling upgrade, or with a conflict or an expired checkpoint.
+
 ## Leads
 
 Read or seen once, without a case.

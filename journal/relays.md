@@ -30,6 +30,8 @@ A delayed token needs another source for the hub's mirror, and a delay in the ke
 
 1,500 seeds pass, with 5.5 million updates, 92,000 gaps and 33,000 rollbacks. The three injected bugs `relay-*` fail seeds 0, 0 and 88.
 
+The operations drill found a fourth: a relay asked its voters for their host names, and so got their public certificates, which it does not trust. It now asks for their identities, as an executor does.
+
 ## Cost
 
 `scripts/compare-capacity relay`, with 8,000 spectators at 10 updates a second on loopback, without TLS, on a host with a load of 75:

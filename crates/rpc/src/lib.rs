@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use leasehold_net::{ClientConnection, Connector, FrameReader, Stream, write_frame};
+use leasehold_net::{ClientConnection, Connector, FrameReader, NodeIdentity, Stream, write_frame};
 use leasehold_protocol::wire::{
     LedgerRequest, LedgerResponse, RelayRequest, RelayResponse, RelayStatus, decode_messages,
     decode_value, encode_value,
@@ -77,8 +77,8 @@ pub async fn get_relay_status(
     address: &str,
     chain_id: ChainId,
 ) -> Result<RelayStatus> {
-    let mut connection =
-        ClientConnection::open(connector.connect(address).await?, chain_id).await?;
+    let stream = connector.connect_to_node(address, NodeIdentity::Relay).await?;
+    let mut connection = ClientConnection::open(stream, chain_id).await?;
     write_frame(&mut connection.writer, &encode_value(&RelayRequest::Status)).await?;
     let frame = connection.reader.read_frame().await?;
     match decode_value(&frame.context("the relay closed the connection")?)? {

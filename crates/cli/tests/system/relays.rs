@@ -445,3 +445,31 @@ fn interrupts_a_spectator_that_stops_reading_and_refuses_bad_requests() {
         },
     );
 }
+
+#[test]
+fn passes_ticks_on_after_a_snapshot_that_takes_seconds_on_a_slow_link() {
+    let configure = |options: &mut ClusterOptions| {
+        options.relay_count = 1;
+        options.proxies = Proxies { client_to_executor: true, ..Proxies::default() };
+    };
+    run_system(configure, async |system| {
+        let module = include_bytes!("../../../program/examples/race.wasm");
+        let hash = system.client.deploy_program(module).await?;
+        let builder = system.client.delegate("race").keys(["ann", "bob", "eve", "max"]);
+        let values = ["bob", "eve", "max"].map(|key| (key, [0; MAX_RECORD_BYTES]));
+        let setup = values
+            .into_iter()
+            .fold(Transaction::new(), |setup, (key, value)| setup.put(key, value));
+        let game =
+            builder.transaction(setup).program(hash, Some(Duration::from_millis(100))).await?;
+        system.get_client_link(RELAYS[0])?.set_bandwidth(Some(32 * 1024));
+        let mut spectator =
+            Spectator::join(&system.get_profile(), &game.issue_observer_token(VALIDITY)?).await?;
+        let sequence = game.read().await?.sequence + 10;
+        spectator.read_until(|_, event| {
+            matches!(event, Event::Update(update) if update.tick.is_some() && update.sequence >= sequence)
+        }).await?;
+        assert!(!spectator.log.contains(&"UpdatesDropped".to_owned()), "{:#?}", spectator.log);
+        Ok(())
+    });
+}

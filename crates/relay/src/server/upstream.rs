@@ -3,7 +3,7 @@
 use std::io;
 
 use leasehold_client_core::{Action, ConnectionId, Core, Peer};
-use leasehold_net::Connector;
+use leasehold_net::{Connector, NodeIdentity, Stream};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
@@ -44,14 +44,21 @@ impl Upstream {
     }
 
     fn start_task(&mut self, id: ConnectionId, peer: Peer) {
-        let address = match peer {
-            Peer::Ledger(node) => self.voters[usize::from(node)].clone(),
-            Peer::Executor { address, .. } | Peer::Relay(address) => address,
+        // A node that is named by its identity presents the cluster's certificate, not its public one.
+        let (address, identity) = match peer {
+            Peer::Ledger(node) => {
+                (self.voters[usize::from(node)].clone(), NodeIdentity::Ledger(node))
+            }
+            Peer::Executor { address, .. } => (address, NodeIdentity::Executor),
+            Peer::Relay(address) => (address, NodeIdentity::Relay),
         };
         let (connector, inputs) = (self.connector.clone(), self.inputs.clone());
         let (sender, outputs) = mpsc::unbounded_channel();
         let task = tokio::spawn(async move {
-            if let Err(error) = copy_bytes(&connector, &address, id, outputs, &inputs).await {
+            let connection = connector.connect_to_node(&address, identity);
+            if let Err(error) =
+                async { copy_bytes(connection.await?, id, outputs, &inputs).await }.await
+            {
                 tracing::debug!(address, %error, "a connection ended");
                 drop(inputs.send(Input::Disconnect(id, error.to_string())).await);
             }
@@ -61,13 +68,12 @@ impl Upstream {
 }
 
 async fn copy_bytes(
-    connector: &Connector,
-    address: &str,
+    stream: Stream,
     id: ConnectionId,
     mut outputs: mpsc::UnboundedReceiver<Vec<u8>>,
     inputs: &mpsc::Sender<Input>,
 ) -> io::Result<()> {
-    let (mut reader, mut writer) = tokio::io::split(connector.connect(address).await?);
+    let (mut reader, mut writer) = tokio::io::split(stream);
     let write_outputs = async {
         while let Some(output) = outputs.recv().await {
             writer.write_all(&output).await?;
