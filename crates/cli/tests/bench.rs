@@ -175,6 +175,31 @@ fn audiences_keep_exact_copies_through_a_failover_and_a_revert() {
 }
 
 #[test]
+fn spectators_keep_exact_copies_when_a_relay_and_an_executor_die() {
+    let text = r#"
+        name = "relays"
+        seed = 1
+        warmup_s = 8
+        duration_s = 10
+        drain_s = 60
+        cluster = { executor_count = 3, relay_count = 2 }
+        match_group = [
+            { count = 8, lifetime_s = [10, 40], record_count = [5, 20], standby = true },
+            { count = 8, lifetime_s = [10, 40], record_count = [5, 20], private_fraction = 0.3 },
+        ]
+        spectators = { count = 60, match_count = 8, skew = 1.0 }
+        event = [
+            { at_s = 1, action = "kill", target = "relay_busiest", duration_s = 2 },
+            { at_s = 4, action = "kill", target = "executor_busiest", duration_s = 3 },
+        ]
+        expect = { max_violations = 0, min_relay_cpu_cores = 0.0001, min_spectator_bytes_per_s = 100 }
+    "#;
+    let details = &run_scenario(text)["details"];
+    assert!(get_number(&details["counters"]["checked_copies"]) > 3000.0, "{details}");
+    assert!(details["faults"][0]["nodes"][0].as_str().unwrap().starts_with("relay-"), "{details}");
+}
+
+#[test]
 fn resume_time_does_not_wait_for_the_next_tick() {
     // Nearly every next tick is after the run, which would make `resume_s` infinite or unmeasured.
     let text = r#"

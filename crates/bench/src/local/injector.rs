@@ -107,6 +107,7 @@ impl Injector<'_> {
         let voters = list_names(list_voters().collect());
         let executors = list_names(self.cluster.list_executors().collect());
         let archives = list_names(self.cluster.list_archives().collect());
+        let relays = list_names(self.cluster.list_relays().collect());
         let (action, is_outage, start) =
             (event.action, target == Target::LedgerAll, self.run.clock.read());
         let index = {
@@ -117,6 +118,7 @@ impl Injector<'_> {
                 executors,
                 voters,
                 archives,
+                relays,
                 is_outage,
                 start,
                 end,
@@ -171,6 +173,14 @@ impl Injector<'_> {
                 archives.shuffle(random);
                 archives
             }
+            Target::RelayBusiest => {
+                let is_healthy = |node: &NodeId| !lock(&self.faulted_nodes).contains(node);
+                let mut relays: Vec<_> = self.cluster.list_relays().filter(is_healthy).collect();
+                relays.sort_by_cached_key(|&node| {
+                    Reverse(self.cluster.get_relay_status(node).ok().map(|s| s.spectator_count))
+                });
+                relays
+            }
             Target::Zone => {
                 let (leader, nodes) = (self.find_leader()?, self.cluster.list_nodes().iter());
                 let zone = &self.cluster.get_node(leader).zone;
@@ -219,7 +229,7 @@ impl Injector<'_> {
         leased.chain(self.cluster.list_executors()).filter(|&node| seen.insert(node)).collect()
     }
 
-    /// An executor has no disk, so `wipe` and `restore` only kill it.
+    /// An executor or a relay has no disk, so `wipe` and `restore` only kill it.
     fn begin_fault(
         &self,
         action: Action,

@@ -179,6 +179,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
         executor_cores: local.executor_cores.clone(),
         replica_count: settings.replica_count,
         archive_count: settings.archive_count,
+        relay_count: settings.relay_count,
         parameters: settings.to_parameters(),
         checkpoint_models: settings.checkpoint_models,
         principals,
@@ -227,7 +228,9 @@ fn needs_socket_filters(plan: &Plan) -> bool {
 /// A proxy adds latency, so only the links that the scenario cuts get one.
 fn list_cut_links(scenario: &Scenario) -> Proxies {
     let events = scenario.list_fault_sequences().concat();
-    let (ledger, executors) = (Target::has_ledger_nodes, Target::has_executors);
+    let ledger = Target::has_ledger_nodes;
+    // A relay's links have the same proxies as an executor's.
+    let executors = |target: Target| target.has_executors() || target == Target::RelayBusiest;
     let is_cut = |action, has_nodes: fn(Target) -> bool| {
         let mut targets = events
             .iter()

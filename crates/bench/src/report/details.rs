@@ -26,7 +26,7 @@ pub(super) fn describe_run(
         let effects = totals.fault_effects.get(&fault.start);
         json!({
             "action": fault.action,
-            "nodes": fault.executors.iter().chain(&fault.voters).chain(&fault.archives).collect::<Vec<_>>(),
+            "nodes": fault.executors.iter().chain(&fault.voters).chain(&fault.archives).chain(&fault.relays).collect::<Vec<_>>(),
             "start_s": to_offset(fault.start),
             "end_s": to_offset(fault.end),
             "recovered_s": to_offset(fault.recovered_at),

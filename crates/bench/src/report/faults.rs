@@ -26,6 +26,7 @@ pub struct Fault {
     pub executors: Vec<String>,
     pub voters: Vec<String>,
     pub archives: Vec<String>,
+    pub relays: Vec<String>,
     /// The target was `ledger_all`.
     pub is_outage: bool,
     pub start: Nanos,
@@ -50,6 +51,8 @@ struct NamedFault {
     executors: Vec<String>,
     #[serde(default)]
     voters: Vec<String>,
+    #[serde(default)]
+    relays: Vec<String>,
     start_unix_s: f64,
     duration_s: f64,
 }
@@ -60,8 +63,12 @@ pub fn load_faults(path: &Path, run_start_unix_s: f64) -> Result<Vec<Fault>, Con
         for (index, fault) in file.fault.iter().enumerate() {
             let refuse =
                 |key, text: &str| Err(InvalidKey::new(format!("fault[{index}].{key}"), text));
-            if !fault.action.is_fault() || fault.executors.len() + fault.voters.len() == 0 {
-                return refuse("action", "expected a fault action, with executors or voters");
+            let node_count = fault.executors.len() + fault.voters.len() + fault.relays.len();
+            if !fault.action.is_fault() || node_count == 0 {
+                return refuse(
+                    "action",
+                    "expected a fault action, with executors, voters or relays",
+                );
             } else if fault.start_unix_s < run_start_unix_s {
                 return refuse("start_unix_s", &format!("the run began at {run_start_unix_s}"));
             }
@@ -71,13 +78,14 @@ pub fn load_faults(path: &Path, run_start_unix_s: f64) -> Result<Vec<Fault>, Con
     let convert = |fault: NamedFault| {
         let start = to_nanos(fault.start_unix_s - run_start_unix_s);
         let end = start.saturating_add(to_nanos(fault.duration_s));
-        let NamedFault { action, executors, voters, .. } = fault;
+        let NamedFault { action, executors, voters, relays, .. } = fault;
         let is_outage = voters.len() >= VOTER_COUNT;
         Fault {
             action,
             executors,
             voters,
             archives: Vec::new(),
+            relays,
             is_outage,
             start,
             end,
@@ -100,10 +108,10 @@ impl<'a> Exclusions<'a> {
             .any(|outage| outage.start <= range.end && range.start < outage.end)
     }
 
-    /// Returns whether a fault of an executor explains why a spectator has got nothing since `time`.
+    /// Returns whether a fault of an executor or a relay explains why a spectator has got nothing since `time`.
     pub fn explains_silence(&self, time: Nanos) -> bool {
         self.0.iter().any(|fault| {
-            !fault.executors.is_empty()
+            fault.executors.len() + fault.relays.len() > 0
                 && (fault.start.saturating_sub(ATTRIBUTION_TOLERANCE)..=fault.end).contains(&time)
         })
     }

@@ -27,7 +27,7 @@ use totals::Totals;
 
 const MAX_SCHEDULING_DELAY_MS: f64 = 2.0;
 
-pub const MEASURED_NAMES: [&str; 40] = [
+pub const MEASURED_NAMES: [&str; 41] = [
     "violations",
     "healthy_reverts",
     "tick_fraction",
@@ -48,6 +48,7 @@ pub const MEASURED_NAMES: [&str; 40] = [
     "spectator_pause_s",
     "spectator_bytes_per_s",
     "watcher_bytes_per_s",
+    "relay_cpu_cores",
     "feed_lag_p99_s",
     "feed_catch_up_s",
     "writable_s",
@@ -164,6 +165,7 @@ fn compute_measured(
         f64::from(scenario.cluster.writes_per_s) * f64::from(scenario.cluster.max_write_bytes);
     let ledger = partial.ledger.as_ref();
     let has_visitors = scenario.visitors.joins_per_s > 0.0;
+    let relays = partial.processes.iter().filter(|process| process.name.starts_with("relay-"));
     let has_spectators = scenario.spectators.count > 0;
     let has_checked_players = scenario.match_groups.iter().any(|group| group.subscribe);
     let compute_download = |receiver| {
@@ -191,6 +193,7 @@ fn compute_measured(
         has_spectators.then(|| to_seconds(partial.longest_spectator_pause)),
         compute_download(Receiver::Spectator),
         compute_download(Receiver::Watcher),
+        relays.map(|process| process.cpu_cores).reduce(|sum, cores| sum + cores),
         totals
             .samples
             .0

@@ -25,6 +25,7 @@ fn create_fault(action: Action, start_s: f64, duration_s: f64) -> Fault {
         executors,
         voters: Vec::new(),
         archives: Vec::new(),
+        relays: Vec::new(),
         is_outage: false,
         start,
         end,
@@ -257,6 +258,7 @@ fn refuses_an_audience_that_cannot_be_run() {
             "match_count",
         ),
         ("watchers = { count = 1 }", "watchers.count"),
+        ("event = [{ at_s = 1, action = 'kill', target = 'relay_busiest' }]", "relay_count"),
     ] {
         let error = load_scenario(extra).unwrap_err();
         assert!(error.contains(key), "{error}");

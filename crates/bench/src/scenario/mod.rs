@@ -57,6 +57,7 @@ pub struct ClusterSettings {
     pub executor_skew: f64,
     pub replica_count: usize,
     pub archive_count: usize,
+    pub relay_count: usize,
     pub ledger_record_count: u64,
     pub writes_per_s: u32,
     pub max_write_bytes: u32,
@@ -76,6 +77,7 @@ impl Default for ClusterSettings {
             executor_skew: 0.0,
             replica_count: 0,
             archive_count: 0,
+            relay_count: 0,
             ledger_record_count: 0,
             writes_per_s: budget.writes_per_s,
             max_write_bytes: budget.max_write_bytes,
@@ -363,6 +365,8 @@ pub enum Target {
     /// Every node in the leader's zone.
     Zone,
     ArchiveRandom,
+    /// The relay with the most spectators.
+    RelayBusiest,
 }
 
 impl Target {
@@ -378,7 +382,7 @@ impl Target {
     }
 
     pub fn has_executors(self) -> bool {
-        self == Self::Zone || !self.has_ledger_nodes()
+        self == Self::Zone || !self.has_ledger_nodes() && self != Self::RelayBusiest
     }
 
     /// Whether it names all nodes of a kind, so that an event's `count` has no effect.

@@ -4,7 +4,9 @@ use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
 use leasehold_checker::ClientShape;
-use leasehold_cluster::{MAX_ARCHIVE_COUNT, MAX_EXECUTOR_COUNT, MAX_REPLICA_COUNT};
+use leasehold_cluster::{
+    MAX_ARCHIVE_COUNT, MAX_EXECUTOR_COUNT, MAX_RELAY_COUNT, MAX_REPLICA_COUNT,
+};
 use leasehold_config::InvalidKey;
 use leasehold_protocol::limits::{
     MAX_RECORD_BYTES, MAX_RECORDS, MAX_RECOVERY_TIMEOUT, MAX_WEIGHT, VOTER_COUNT,
@@ -74,6 +76,7 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), InvalidKey> {
     root.check_value("cluster.executor_skew", cluster.executor_skew, SKEW)?;
     root.check_value("cluster.replica_count", cluster.replica_count, 0..=MAX_REPLICA_COUNT)?;
     root.check_value("cluster.archive_count", cluster.archive_count, 0..=MAX_ARCHIVE_COUNT)?;
+    root.check_value("cluster.relay_count", cluster.relay_count, 0..=MAX_RELAY_COUNT)?;
     root.check_value("feed.consumer_count", scenario.feed.consumer_count, 0..=MAX_CONSUMER_COUNT)?;
     if scenario.feed.consumer_count > 0 && cluster.archive_count == 0 {
         return root
@@ -244,6 +247,10 @@ fn validate_event(
             }
             table.refuse("target", format!("cluster.archive_count allows {max_count} such faults"))
         }
+        (true, Some(Target::RelayBusiest)) => match scenario.cluster.relay_count {
+            0 => table.refuse("target", "the target needs cluster.relay_count above 0"),
+            relay_count => table.check_value("count", event.count, 1..=relay_count as u32),
+        },
         (true, Some(_)) => {
             table.check_value("count", event.count, 1..=scenario.cluster.executor_count as u32)
         }
