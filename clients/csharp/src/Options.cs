@@ -92,6 +92,7 @@ public class HandleOptions
         ["buffer_bytes"] = BufferBytes,
         ["max_queue_delay_ms"] = MaxQueueDelay,
         ["update_interval_ms"] = UpdateInterval,
+        ["pack_updates"] = true,
         // What the tasks of an uncommitted transaction cost against BufferBytes.
         ["transaction_overhead_bytes"] = 512,
     };

@@ -275,6 +275,7 @@ export class Client {
       ...target,
       bufferBytes:
         options.bufferBytes && Math.min(Math.ceil(options.bufferBytes), MAX_BUFFER_BYTES),
+      packUpdates: true,
       readOnly: options.slot === null,
       transactionOverheadBytes: TRANSACTION_OVERHEAD_BYTES,
     };

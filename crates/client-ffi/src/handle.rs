@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::event::{Event, EventKind};
 use crate::operations::resolve_operations;
-use crate::value::{ToValue, Value};
+use crate::value::{ToValue, Value, to_items};
 
 #[derive(Default)]
 pub struct Handle {
@@ -24,9 +24,15 @@ pub struct Handle {
     state: Option<Arc<State>>,
     /// The session has to start that read.
     needs_read: bool,
+    /// An update's values are one buffer, which other languages convert faster than a list.
+    packs_updates: bool,
 }
 
 impl Handle {
+    pub fn new(packs_updates: bool) -> Self {
+        Self { packs_updates, ..Self::default() }
+    }
+
     #[inline]
     pub fn submit_transaction(
         &mut self,
@@ -158,7 +164,7 @@ impl Handle {
         (self.state, self.needs_read) = (None, true);
     }
 
-    /// Returns the notice, which has the whole values of the written records in one buffer, so that
+    /// Returns the notice, which has the whole values of the written records, so that
     /// no language interprets a delta. Its `keys` are those of the new state, or null if they are the same.
     fn apply_update(&mut self, update: &Update) -> Option<Value> {
         let state = self.state.as_mut().filter(|state| !state.includes_update(update))?;
@@ -167,22 +173,30 @@ impl Handle {
             self.discard_state();
             return None;
         }
-        let mut changes = Vec::with_capacity(1024);
-        for index in state.list_written_indexes(update) {
-            let value = state.values.get_value(index);
-            changes.extend_from_slice(&index.to_le_bytes());
-            changes.extend_from_slice(&value.map_or(-1, |value| value.len() as i32).to_le_bytes());
-            changes.extend_from_slice(value.unwrap_or_default());
-        }
         let has_new_keys = state.keys != old_keys;
+        let is_packed = self.packs_updates;
+        let changed_keys = (has_new_keys || !is_packed).then(|| update.list_changed_keys());
+        let values = changed_keys.as_ref().filter(|_| !is_packed);
         Some(map! {
             type: "update",
             sequence: update.sequence,
             writer: update.writer,
             version: update.get_version(state.delegation),
-            changes: &changes[..],
+            changes: is_packed.then(|| pack_written_values(state, update)).as_deref(),
+            values: values.map(|keys| to_items(keys.iter().map(|key| state.get_value(key)))),
             keys: has_new_keys.then_some(&state.keys),
-            changed_keys: has_new_keys.then(|| update.list_changed_keys()),
+            changed_keys,
         })
     }
+}
+
+fn pack_written_values(state: &State, update: &Update) -> Vec<u8> {
+    let mut changes = Vec::with_capacity(1024);
+    for index in state.list_written_indexes(update) {
+        let value = state.values.get_value(index);
+        changes.extend_from_slice(&index.to_le_bytes());
+        changes.extend_from_slice(&value.map_or(-1, |value| value.len() as i32).to_le_bytes());
+        changes.extend_from_slice(value.unwrap_or_default());
+    }
+    changes
 }

@@ -138,7 +138,8 @@ impl Session {
             match calls::create_open_call(&self.client, method, arguments, &self.event_stream, id)?
             {
                 Some(call) => {
-                    self.handles.insert(id, Handle::default());
+                    let packs_updates = arguments.take_or("pack_updates", false)?;
+                    self.handles.insert(id, Handle::new(packs_updates));
                     Some(call)
                 }
                 None => calls::create_client_call(self.client.clone(), method, arguments)?,
