@@ -33,7 +33,8 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.
 - A listing and a prefix claim pass over every deletion under their prefix that no compaction has dropped, and neither a slice nor a quota bounds that.
 - A slow store on a follower throttles no transaction, so its change sets can outgrow their quota. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
-- 500 million records have not been measured.
+- A hand-back of 50 scattered records takes 0.3 ms of the cleanup, which no quota of time bounds. So 1,400 starts and ends a second stretch the blocks, and a restart then replays for over 15 s ([figures](prefetching.md#results)).
+- Not measured: 500 million records, `million-players`, a day at full scale, and `leasehold-large-state` above 3 million records or on a quiet host.
 
 ## Archives
 

@@ -1,8 +1,9 @@
 //! The clients. Each sends its next request when the last one is answered, and checks the answer.
 
 use std::future::Future;
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -17,10 +18,13 @@ use crate::Arguments;
 
 const MATCH_RECORD_COUNT: u64 = 50;
 const LIVE_MATCH_COUNT: u64 = 400;
+const FINISH_BATCH_LENGTH: usize = 500;
 const CONNECTION_COUNT: usize = 8;
 const READER_COUNT: u32 = 2048;
 /// Executors admit their first delegations slowly.
 const WARMUP_DURATION: Duration = Duration::from_secs(8);
+/// With the warm-up, the budget then starts matches of at most 2 million records.
+const START_DURATION: Duration = Duration::from_secs(12);
 /// A prime, so its multiples visit every record once before any repeats.
 const RECORD_STRIDE: u128 = 2_305_843_009_213_693_951;
 
@@ -38,6 +42,8 @@ struct Clients {
     clients: Vec<Client>,
     record_count: u64,
     match_count: AtomicU64,
+    /// The matches of `start_matches`.
+    started_matches: Mutex<Vec<Delegation>>,
 }
 
 impl Clients {
@@ -66,7 +72,7 @@ pub struct Load {
     pub duration: Duration,
     concurrency: u32,
     clients: Arc<Clients>,
-    live_matches: std::sync::Mutex<Vec<Delegation>>,
+    live_matches: Mutex<Vec<Delegation>>,
     is_stopping: Arc<AtomicBool>,
     writer: JoinHandle<Result<Duration>>,
     runtime: Runtime,
@@ -87,7 +93,12 @@ impl Load {
         Ok(Self {
             duration: Duration::from_secs(arguments.seconds),
             concurrency: arguments.concurrency,
-            clients: Arc::new(Clients { clients, record_count, match_count: 0.into() }),
+            clients: Arc::new(Clients {
+                clients,
+                record_count,
+                match_count: 0.into(),
+                started_matches: Mutex::default(),
+            }),
             live_matches: Default::default(),
             is_stopping,
             writer,
@@ -101,15 +112,15 @@ impl Load {
         self.runtime.block_on(self.writer)?
     }
 
-    /// Returns the number of requests that were answered within `duration`, after `warmup`.
+    /// Returns the number of requests that were answered within `window`, which begins now.
     fn repeat_requests<F: Future<Output = Result<()>> + Send>(
         &self,
         task_count: u32,
-        warmup: Duration,
+        window: Range<Duration>,
         send_request: impl Fn(Arc<Clients>) -> F + Copy + Send + 'static,
     ) -> Result<u64> {
-        let start_time = Instant::now() + warmup;
-        let window = start_time..start_time + self.duration;
+        let start_time = Instant::now();
+        let window = start_time + window.start..start_time + window.end;
         let tasks = (0..task_count).map(|_| {
             let (clients, window) = (self.clients.clone(), window.clone());
             self.runtime.spawn(async move {
@@ -124,12 +135,35 @@ impl Load {
         self.runtime.block_on(try_join_all(tasks))?.into_iter().sum()
     }
 
-    /// Starts matches of scattered records, and ends each at once. Returns their number.
-    pub fn run_matches(&self) -> Result<u64> {
-        self.repeat_requests(self.concurrency, WARMUP_DURATION, |clients| async move {
-            clients.start_match().await?.finish(Transaction::new()).await?;
+    /// Starts matches of scattered records, and ends them afterwards. Returns the starts per second.
+    pub fn start_matches(&self) -> Result<f64> {
+        let window = WARMUP_DURATION..WARMUP_DURATION + START_DURATION;
+        let start_count = self.repeat_requests(self.concurrency, window, |clients| async move {
+            let game = clients.start_match().await?;
+            clients.started_matches.lock().expect("no holder panics").push(game);
             Ok(())
-        })
+        })?;
+        let games =
+            std::mem::take(&mut *self.clients.started_matches.lock().expect("no holder panics"));
+        for games in games.chunks(FINISH_BATCH_LENGTH) {
+            let finish_games = async {
+                try_join_all(games.iter().map(|game| game.finish(Transaction::new()))).await
+            };
+            self.runtime.block_on(finish_games)?;
+        }
+        Ok(start_count as f64 / START_DURATION.as_secs_f64())
+    }
+
+    /// The same, but ends each match at once. Returns their number.
+    pub fn run_matches(&self) -> Result<u64> {
+        self.repeat_requests(
+            self.concurrency,
+            WARMUP_DURATION..WARMUP_DURATION + self.duration,
+            |clients| async move {
+                clients.start_match().await?.finish(Transaction::new()).await?;
+                Ok(())
+            },
+        )
     }
 
     /// Reads single random records from `node`, of live matches or any. Returns their number.
@@ -142,18 +176,25 @@ impl Load {
         let index = node.get_ledger_index().context("the node is an executor")? as u16;
         let position_count =
             if is_live { LIVE_MATCH_COUNT * MATCH_RECORD_COUNT } else { self.clients.record_count };
-        self.repeat_requests(READER_COUNT, Duration::ZERO, move |clients| async move {
-            let record_index = clients.get_record_index(rand::random_range(0..position_count));
-            let options = ReadOptions { node: NodeChoice::Only(index), ..ReadOptions::default() };
-            let key = format_key(record_index);
-            let records =
-                clients.choose_client().read_with_options(KeyList::new([&key])?, options).await?;
-            ensure!(
-                records.get_value(&key) == Some(&compute_value(record_index)[..]),
-                "{key} has a wrong value"
-            );
-            Ok(())
-        })
+        self.repeat_requests(
+            READER_COUNT,
+            Duration::ZERO..self.duration,
+            move |clients| async move {
+                let record_index = clients.get_record_index(rand::random_range(0..position_count));
+                let options =
+                    ReadOptions { node: NodeChoice::Only(index), ..ReadOptions::default() };
+                let key = format_key(record_index);
+                let records = clients
+                    .choose_client()
+                    .read_with_options(KeyList::new([&key])?, options)
+                    .await?;
+                ensure!(
+                    records.get_value(&key) == Some(&compute_value(record_index)[..]),
+                    "{key} has a wrong value"
+                );
+                Ok(())
+            },
+        )
     }
 }
 

@@ -27,12 +27,12 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Parser)]
 struct Arguments {
     /// Each has a key of 20 bytes and a value of 64. The directory needs 600 bytes for each.
-    #[arg(value_parser = clap::value_parser!(u64).range(1_000_000..))]
+    #[arg(value_parser = clap::value_parser!(u64).range(2_500_000..))]
     record_count: u64,
     /// Gets a temporary directory with the cluster. In memory, nothing is cold.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
-    /// The duration of each load. Disk writes need several minutes to include compactions.
+    /// The duration of the reads and the hand-backs. Disk writes need several minutes to include compactions.
     #[arg(long, default_value_t = 20)]
     seconds: u64,
     /// The matches that are starting or ending at once.
@@ -115,6 +115,9 @@ fn measure_reads(cluster: &Cluster, load: &Load, is_cold: bool, is_live: bool) -
 }
 
 fn measure_starts(cluster: &Cluster, load: &Load, is_cold: bool) -> Result<()> {
+    measure_step(cluster, "starts", is_cold, || {
+        Ok(format!("{:.0} per second", load.start_matches()?))
+    })?;
     let node = find_follower(cluster)?;
     measure_step(cluster, "starts and hand-backs", is_cold, || {
         let (old_bytes, start_time) = (cluster.get_usage(node).written_bytes, Instant::now());
