@@ -16,6 +16,7 @@ mod last_principals;
 mod liveness_file;
 mod liveness_thread;
 mod loading;
+mod merge_monitor;
 mod merger;
 mod metrics;
 mod node;

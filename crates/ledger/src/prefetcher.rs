@@ -8,6 +8,7 @@ use leasehold_ledger_core::Prefetch;
 use leasehold_os::read_clock;
 
 use crate::NodeHandle;
+use crate::merge_monitor::MergeMonitor;
 use crate::store_reads::{READ_THREAD_COUNT, find_oldest_wait, get_sequencer_wait_time};
 
 /// The keys of three full blocks. A later prefetch would end after the block that needs it.
@@ -47,8 +48,10 @@ impl Prefetcher {
 fn monitor_store(node: &NodeHandle) {
     let (mut height, mut block_start_wait) = (node.get_view().get_height(), Duration::ZERO);
     let (mut observed_wait, mut was_stalled) = ((None, Duration::ZERO), false);
+    let mut merge_monitor = MergeMonitor::default();
     loop {
         thread::sleep(CHECK_INTERVAL);
+        check_merges(node, &mut merge_monitor);
         #[cfg(feature = "fault-injection")]
         inject_requested_delay(node);
         // The checks measure the wait, so that a pause of the whole process counts as one interval.
@@ -73,6 +76,26 @@ fn monitor_store(node: &NodeHandle) {
             node.0.replication.transfer_leadership(None);
         }
         was_stalled = is_stalled;
+    }
+}
+
+fn check_merges(node: &NodeHandle, monitor: &mut MergeMonitor) {
+    let view = node.get_view();
+    if view.leading_term.is_none() {
+        *monitor = MergeMonitor::default();
+        return;
+    }
+    let unmerged_bytes = view.state.count_unmerged_bytes();
+    let max_bytes = view.state.get_copy_quotas().get_max_unmerged_bytes();
+    let successor = monitor.choose_successor(
+        node.get_config().index,
+        view.get_height(),
+        unmerged_bytes,
+        max_bytes,
+    );
+    if successor.is_some() {
+        tracing::warn!(unmerged_bytes, "the record store merges too slowly for this node to lead");
+        node.0.replication.transfer_leadership(successor);
     }
 }
 

@@ -118,15 +118,18 @@ impl WorkMeter {
         self.store_reads.begin_block(BLOCK_STORE_READS, BLOCK_STORE_READS);
         let quotas = state.get_copy_quotas();
         // A change stays in memory until the store has it, however long that takes.
-        if state.count_unmerged_bytes() > quotas.get_max_unmerged_bytes()
-            && self.copied_bytes.block_quota > 0
-        {
+        let needs_merge = state.count_unmerged_bytes() > quotas.get_max_unmerged_bytes();
+        if needs_merge && self.copied_bytes.block_quota > 0 {
             return;
         }
         let copy_quota = quotas.transaction_bytes;
         let burst_bytes = (COPY_BURST_BLOCKS * copy_quota).max(MIN_COPY_BURST_BYTES);
         self.copied_bytes.begin_block(copy_quota, burst_bytes);
         self.reserve_bytes.begin_block(copy_quota / 4, burst_bytes / 8);
+        // Otherwise each handover among voters with slow stores would admit another burst.
+        if needs_merge {
+            self.copied_bytes.total_debt = burst_bytes;
+        }
     }
 
     /// `next` is the flow's next transaction.

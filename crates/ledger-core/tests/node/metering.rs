@@ -104,6 +104,36 @@ fn defers_large_changes_while_the_store_has_not_merged_the_earlier_ones() {
 }
 
 #[test]
+fn a_new_leader_above_its_limit_of_unmerged_changes_admits_no_burst() {
+    let mut node = Node::start_leading();
+    let keys = Vec::from_iter((0..200).map(|index| format!("large/{index}")));
+    for keys in keys.chunks(5) {
+        keys.iter().for_each(|key| node.submit_body(ALICE, create_write(key, &[0; 65_000])));
+        node.run_block();
+    }
+    node.submit_body(ALICE, Body::SetQuota(QuotaChange::Chain(64 << 20)));
+    node.run_block();
+    let mut node = node.restart_uncached(0);
+    node.runs_prefetches = true;
+    let mut operations = Vec::new();
+    (0..200)
+        .for_each(|record| Operation::Add { record, offset: 0, delta: 1 }.encode(&mut operations));
+    let write = Body::Write { keys: KeyList::new(keys).unwrap(), operations: operations.into() };
+    let max_bytes = node.get_view().state.get_copy_quotas().get_max_unmerged_bytes();
+    for _ in 0..max_bytes / (200 * 65_000) + 3 {
+        let needs_merge = node.get_view().state.count_unmerged_bytes() > max_bytes;
+        node.win_election();
+        node.submit_body(ALICE, write.clone());
+        node.submit_body(BOB, create_write("small", b"1"));
+        node.run_block();
+        assert_eq!(node.take_kinds(BOB), ["receipt"]);
+        assert_eq!(count_responses(&mut node, ALICE, "receipt"), usize::from(!needs_merge));
+        node.deliver_event(Event::Following { leader: None });
+    }
+    assert!(node.get_view().state.count_unmerged_bytes() > max_bytes);
+}
+
+#[test]
 fn serves_small_transactions_while_other_principals_owe_the_whole_copy_burst() {
     const SHOPS: [usize; 4] = [3, 4, 5, 6];
     let mut node = Node::start_leading();
