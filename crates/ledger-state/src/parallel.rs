@@ -34,6 +34,8 @@ struct Job<T, U, F> {
     map: F,
     chunk_length: usize,
     next_index: AtomicUsize,
+    /// The caller has taken or repeated the inputs from this index on.
+    end_index: AtomicUsize,
     outputs: Vec<Mutex<Option<U>>>,
 }
 
@@ -49,6 +51,9 @@ impl<T, U, F: Fn(&T, &[T]) -> U> Job<T, U, F> {
                 return;
             }
             for index in start..self.inputs.len().min(start + self.chunk_length) {
+                if index >= self.end_index.load(Ordering::Relaxed) {
+                    return;
+                }
                 let output = self.map_input(index);
                 if let Ok(mut slot) = self.outputs[index].try_lock() {
                     *slot = Some(output);
@@ -71,6 +76,7 @@ where
         let job = Arc::new(Job {
             chunk_length: inputs.len().div_ceil(chunk_count),
             next_index: AtomicUsize::new(0),
+            end_index: AtomicUsize::new(inputs.len()),
             outputs: inputs.iter().map(|_| Mutex::new(None)).collect(),
             inputs,
             map,
@@ -89,9 +95,15 @@ where
         job.map_unclaimed_chunks();
         let take_output = |(index, slot): (usize, &Mutex<Option<U>>)| {
             let output = slot.try_lock().ok().and_then(|mut slot| slot.take());
-            output.unwrap_or_else(|| job.map_input(index))
+            output.unwrap_or_else(|| {
+                job.end_index.store(index, Ordering::Relaxed);
+                job.map_input(index)
+            })
         };
-        job.outputs.iter().enumerate().map(take_output).collect()
+        // In ascending order, the caller and a running worker would both map the rest of its chunk.
+        let mut outputs: Vec<_> = job.outputs.iter().enumerate().rev().map(take_output).collect();
+        outputs.reverse();
+        outputs
     }
 }
 
@@ -124,5 +136,24 @@ mod tests {
         assert!(pending.finish().into_iter().eq((0..100).map(|index| (index, 99 - index))));
         assert!(!*has_timed_out.lock().unwrap());
         drop(resume_sender);
+    }
+
+    #[test]
+    fn resumed_worker_skips_the_inputs_that_the_caller_has_repeated() {
+        let (input_sender, worker_inputs) = mpsc::channel();
+        let (resume_sender, resume) = mpsc::channel::<()>();
+        let (caller, resume) = (thread::current().id(), Mutex::new(resume));
+        let map = move |input: &usize, _: &[usize]| {
+            if thread::current().id() != caller {
+                input_sender.send(*input).unwrap();
+                _ = resume.lock().unwrap().recv();
+            }
+        };
+        let pending = PendingMap::start((0..100).collect(), 2 * CHUNK_BYTES, map);
+        assert_eq!(worker_inputs.recv(), Ok(0));
+        assert_eq!(pending.finish().len(), 100);
+        drop(resume_sender);
+        // The channel closes when the worker drops the job.
+        assert_eq!(worker_inputs.iter().count(), 0);
     }
 }
