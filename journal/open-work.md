@@ -80,7 +80,7 @@ Read or seen once, without a case.
 
 - The browser bundle exceeds the 200 kB that 0.1.0 documented. Its test now allows 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
-- `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.6 to 2.0 s, because the ledger nodes lack cores ([where the time goes](where-the-time-goes.md)).
+- `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.07 s even without its faults ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
 - After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.

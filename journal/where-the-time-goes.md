@@ -75,3 +75,22 @@ also let the threads use the executors' dedicated cores, which are 96% busy, so 
 
 **A wrong guess.** Three runs with filters did not end within 220 s, and the filters were suspected. A run without them stalled too, in the final comparison of all records, and only after the
 nodes' first merge into the store. Those builds lacked the pinning of ingested tables' filters ([record store](record-store.md)).
+
+## Less time per checkpoint
+
+Not achieved. In a profile with niceness 10, a node spent about 16 µs on a checkpoint: 9 in `decode_delta`, 3 in `memmove`, and the rest in many small functions. The same decoding takes 5.4 µs alone.
+The runs below have no fault, a warm-up of 52 s and a window of 20 s, one each.
+
+| Trial | Result |
+|---|---|
+| Prefetching the base and the result 512 or 1,024 B ahead of each record, instead of all at once (not kept) | 5.6 and 5.5 µs against 5.4, the best of two runs of `measure_traces --test-count 60000`. Scattered records decode as fast as cached ones, so misses are not the cause. Shared physical cores may be. |
+| The sequencer repeats unfinished inputs from the end, and the workers stop there | A test shows that a resumed worker no longer repeats its chunk. In a run, 15.5 µs against 15.6 in an earlier one, which is noise. The run without it had a contended host, and 1.38 s. |
+| That, with seven workers | Lag 1.07 s, direct write 0.74 s, join 1.21 s, leave 0.80 s. The median block had 35,800 checkpoints, and was sealed after 420 ms. |
+| That, with three workers (not kept) | 1.09, 0.70, 1.38 and 0.84 s; 35,300 checkpoints after 444 ms. The sequencer waited less for a core, 11% against 19%, and decoded more. |
+| Three workers and seven generators instead of nine | Shows nothing: the host withheld 2.6 cores. 1.77 s. |
+
+What remains, from the run with seven workers:
+
+1. **A tenth of the matches skip each block.** The 719 writes hold 35,800 checkpoints of 82 B. Those matches have 0.8 s, plus 0.06 to 0.08 s from the last snapshots to the seal, plus the next item.
+2. **A notice follows the seal by 120 ms.** Half of the followers have executed the block after 58 ms, and the last after 110 ms. The commit waits for that one, for the sake of its reads. The next credits wait for the commit.
+3. **The 15 shared cores are nearly full.** Blocks take 7.1, reads 2.9, Raft and its connections 1.4, and the checkers 1.0.
