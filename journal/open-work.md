@@ -38,7 +38,9 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Archives
 
-- Bug 53 is open: a watch still builds a revert's block in one message. Only the feed of changes has blocks in parts.
+- Bug 336 needs a chain's ancestors in its state, and has no test. Bug 337 needs a height for `ledger --save-backup`, because a node verifies an administrator with a linearizable read.
+- A corrupt block in the last segment ends the history there, and is not logged as corruption.
+- `backup --height` says "no longer retained" while the archive with that height is down, and `--from` a voter says that it does not answer. A sink's URL without a user and with `@` in its query is misparsed.
 - `marketplace` has run only with 3,000 matches, and `scripts/compare-feed` only on a busy machine with 500,000 changes.
 - The sink starts an interrupted first load again. It has no metrics, no client certificates and no TLS 1.2.
 - `bench` does not compare a locked record's settled value with a checkpoint. The simulator and the economy's totals do.
@@ -59,6 +61,9 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Leads
 
+- HTTP watches that are over two blocks behind each encode their own event, so 400 unread ones can exhaust the budget of events. `watches_that_are_not_read_cost_no_other_client_a_response` failed that way once, at a load average of 130.
+- A modified client can name an old position and get up to 16 kB of updates from before its slot's reset. Of several renewals during one outage, only the first and the last token are kept.
+- Lookups of absent names of 1 MiB could grow the entry cache to about 512 MiB.
 Read or seen once, without a case.
 
 - If an executor dies while its registration is in flight, its successor names the lease before that one. The matches of the unknown lease then stay recoverable until their timeout, and the simulator reports "recoverable after a final end": 1 of about 500 seeds.

@@ -37,6 +37,9 @@ pub enum Input {
     ReleaseStates(Sender<()>),
 }
 
+/// Returns the height of a linearizable read.
+pub type FetchLedgerHeight = Box<dyn FnMut() -> Result<Height, Error> + Send>;
+
 /// Why the archiver has interrupted its work.
 enum Interruption {
     Disk(io::Error),
@@ -60,6 +63,9 @@ pub struct Archiver {
     /// The request of an `Input::ReleaseStates`. No input is received until it is answered.
     release: Option<Sender<()>>,
     chain_start: Height,
+    fetch_ledger_height: FetchLedgerHeight,
+    /// The ledger's height once all archives lacked history, which no consumer's height exceeds.
+    max_served_height: Option<Height>,
     is_serving: bool,
     lacks_history: bool,
     /// How far above a peer's oldest height a copy starts, so that the view outlasts its transfer.
@@ -73,7 +79,11 @@ pub struct Archiver {
 
 impl Archiver {
     /// The sender blocks while the archiver is behind.
-    pub fn new(archive: Arc<Archive>, index: NodeIndex) -> (Self, Sender<Input>) {
+    pub fn new(
+        archive: Arc<Archive>,
+        index: NodeIndex,
+        fetch_ledger_height: FetchLedgerHeight,
+    ) -> (Self, Sender<Input>) {
         let (sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
         let archiver = Self {
             archive,
@@ -82,6 +92,8 @@ impl Archiver {
             pending: VecDeque::new(),
             release: None,
             chain_start: Height::MAX,
+            fetch_ledger_height,
+            max_served_height: None,
             is_serving: false,
             lacks_history: false,
             view_margin: 0,
@@ -100,7 +112,7 @@ impl Archiver {
         loop {
             let result = match self.run_step(&mut peers) {
                 Err(Interruption::Peer(error)) => {
-                    tracing::warn!(%error, "cannot copy from another archive");
+                    tracing::warn!(%error, "cannot get a history from the other nodes");
                     self.receive_inputs(POLL_INTERVAL)
                 }
                 result => result,
@@ -202,6 +214,7 @@ impl Archiver {
         let statuses = Vec::from_iter(
             peers.iter_mut().map(|peer| (peer.get_index(), peer.fetch_status().ok())),
         );
+        let max_served_height = self.max_served_height.take();
         match choose_plan((self.index, last_height), &statuses) {
             Plan::CopyChanges { peer, last_height } => {
                 self.copy_changes(&mut *peers[peer], last_height)
@@ -214,9 +227,23 @@ impl Archiver {
                 }
                 result.and_then(|()| self.copy_changes(&mut *peers[peer], last_height))
             }
-            Plan::StartHistory => self.start_history(&self.pending[0].1.clone()),
+            Plan::StartHistory => self.restart_history(max_served_height),
             Plan::Wait => self.receive_inputs(POLL_INTERVAL),
         }
+    }
+
+    /// A new history differs from a lost one in its locked records, so it starts above every height
+    /// of that one, and each of its consumers gets `gap`.
+    fn restart_history(&mut self, max_served_height: Option<Height>) -> Result<(), Interruption> {
+        let max_served_height = max_served_height
+            .map_or_else(&mut self.fetch_ledger_height, Ok)
+            .map_err(Interruption::Peer)?;
+        self.pending.retain(|(_, block)| block.height > max_served_height + 1);
+        if let Some((_, block)) = self.pending.front().cloned() {
+            return self.start_history(&block);
+        }
+        self.max_served_height = Some(max_served_height);
+        self.receive_inputs(POLL_INTERVAL)
     }
 
     /// Starts from the parent of `block`. The node waits meanwhile, and the voters keep their logs.

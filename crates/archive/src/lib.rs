@@ -19,7 +19,7 @@ mod page;
 mod recovery_stream;
 
 pub use archive::{Archive, Progress, Settings};
-pub use archiver::{Archiver, Input};
+pub use archiver::{Archiver, FetchLedgerHeight, Input};
 pub use copying::Peer;
 pub use history::History;
 pub use key_index::MAX_OPEN_FILES;

@@ -69,6 +69,13 @@ struct Node {
 }
 
 fn start_nodes<const N: usize>(configure: impl Fn(&mut Settings)) -> [Node; N] {
+    start_nodes_at(Height::ZERO, configure)
+}
+
+fn start_nodes_at<const N: usize>(
+    ledger_height: Height,
+    configure: impl Fn(&mut Settings),
+) -> [Node; N] {
     let archives = [(); N].map(|()| {
         let directory = tempfile::tempdir().unwrap();
         let mut settings = Settings {
@@ -89,7 +96,8 @@ fn start_nodes<const N: usize>(configure: impl Fn(&mut Settings)) -> [Node; N] {
         let others = (0..).zip(all.clone()).filter(|(other, _)| *other != index);
         let peers =
             others.map(|(index, archive)| Box::new(LocalPeer(index, archive)) as _).collect();
-        let (archiver, inputs) = Archiver::new(archive.clone(), index);
+        let (archiver, inputs) =
+            Archiver::new(archive.clone(), index, Box::new(move || Ok(ledger_height)));
         Node { inputs, thread: thread::spawn(|| archiver.run(peers)), archive, directory }
     })
 }
@@ -198,6 +206,14 @@ fn two_archives_without_history_agree_on_one_start() {
     assert_equal_histories(&nodes, 60, 50);
     assert!(nodes.iter().all(|node| node.archive.get_progress().status.has_gap));
     assert_eq!(nodes[1].read_changes(Height(49)), Err(Error::Gap { oldest: 50 }));
+}
+
+#[test]
+fn a_new_history_continues_no_height_that_a_lost_one_may_have_served() {
+    let (chain, nodes) = (build_chain(60), start_nodes_at::<2>(Height(55), |_| {}));
+    nodes.iter().for_each(|node| node.send_blocks(&chain[20..]));
+    assert_equal_histories(&nodes, 60, 56);
+    assert_eq!(nodes[1].read_changes(Height(55)), Err(Error::Gap { oldest: 56 }));
 }
 
 #[test]

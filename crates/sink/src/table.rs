@@ -103,7 +103,10 @@ impl Table {
         let Self { records, position, prefix } = self;
         let transaction = client.transaction().await?;
         let timeout_ms = idle_timeout.as_millis();
-        let setting = format!("SET LOCAL idle_in_transaction_session_timeout = {timeout_ms}");
+        // The query fails if the table was dropped, even while no record changes.
+        let setting = format!(
+            "SET LOCAL idle_in_transaction_session_timeout = {timeout_ms}; SELECT FROM {records} LIMIT 0"
+        );
         let query = format!("SELECT prefix, chain_id, height FROM {position} FOR UPDATE");
         let ((), rows) = tokio::try_join!(
             transaction.batch_execute(&setting),

@@ -66,7 +66,8 @@ impl ArchiveHandle {
         let archive = Arc::new(Archive::open(settings).context("cannot open the archive")?);
         registry.register_collector(Box::new(metrics::ArchiveMetrics(archive.clone())));
         let peers = peers::create_peers(config, chain_id, Handle::current())?;
-        let (archiver, inputs) = Archiver::new(archive.clone(), config.index);
+        let fetch_height = peers::create_height_fetcher(config, chain_id, Handle::current())?;
+        let (archiver, inputs) = Archiver::new(archive.clone(), config.index, fetch_height);
         thread::Builder::new().name("archiver".to_owned()).spawn(move || {
             archiver.run(peers).context("cannot write the archive").unwrap_or_else(report_failure);
         })?;

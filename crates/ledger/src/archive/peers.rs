@@ -1,10 +1,10 @@
-//! Requests to an archive, on its client address. Changes are public, so they need no key.
+//! Requests to an archive or a voter, on its client address. Changes are public, so they need no key.
 
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use leasehold_archive::Peer;
+use leasehold_archive::{FetchLedgerHeight, Peer};
 use leasehold_config::{LedgerConfig, ReplicaAddress};
 use leasehold_net::{Connector, NodeIdentity};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
@@ -34,15 +34,23 @@ pub(super) fn create_clients(
     config: &LedgerConfig,
     chain_id: ChainId,
 ) -> io::Result<Vec<ArchiveClient>> {
-    let connector = config.create_peer_connector()?;
     let others = config.archives.iter().filter(|archive| archive.index != config.index).cloned();
+    create_clients_for(config, chain_id, others)
+}
+
+fn create_clients_for(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+    nodes: impl Iterator<Item = ReplicaAddress>,
+) -> io::Result<Vec<ArchiveClient>> {
+    let connector = config.create_peer_connector()?;
     let create_client = |archive| ArchiveClient {
         archive,
         chain_id,
         connector: connector.clone(),
         connection: None,
     };
-    Ok(others.map(create_client).collect())
+    Ok(nodes.map(create_client).collect())
 }
 
 pub(super) fn create_peers(
@@ -52,6 +60,28 @@ pub(super) fn create_peers(
 ) -> io::Result<Vec<Box<dyn Peer>>> {
     let clients = create_clients(config, chain_id)?.into_iter();
     Ok(clients.map(|client| Box::new(BlockingClient(client, runtime.clone())) as _).collect())
+}
+
+/// Asks the voters, because this node's own reads would wait for the archiver.
+pub(super) fn create_height_fetcher(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+    runtime: Handle,
+) -> io::Result<FetchLedgerHeight> {
+    let voters = (0..).zip(config.voters.clone());
+    let voters = voters.map(|(index, address)| ReplicaAddress { index, address });
+    let mut clients = create_clients_for(config, chain_id, voters)?;
+    Ok(Box::new(move || {
+        let mut result = Err(anyhow::anyhow!("the configuration has no voters"));
+        for client in &mut clients {
+            result = runtime.block_on(client.fetch_height());
+            client.connection = None;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result.map_err(convert_error)
+    }))
 }
 
 impl ArchiveClient {
@@ -78,6 +108,14 @@ impl ArchiveClient {
                 status.archive.context("the node is no archive")
             }
             response => bail!("expected the status of node {}: {response:?}", self.archive.index),
+        }
+    }
+
+    async fn fetch_height(&mut self) -> anyhow::Result<Height> {
+        let (consistency, query) = (Consistency::Linearizable, Query::Parameters);
+        match self.send_request(LedgerRequest::Query { id: 0, consistency, query }).await? {
+            LedgerResponse::Answer { height, .. } => Ok(height),
+            response => bail!("expected the height of node {}: {response:?}", self.archive.index),
         }
     }
 
