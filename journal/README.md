@@ -76,6 +76,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Replacing a running match's program](program-replacement.md)
 - [The encoding of updates](update-encoding.md)
 - [Relays](relays.md)
+- [Measuring audiences](audiences.md)
 - [The encoding of watches](watch-encoding.md)
 - [Seats, renewed tokens and stale inputs](seats.md)
 - [Presence and messages](presence.md)

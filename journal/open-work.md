@@ -83,6 +83,8 @@ Read or seen once, without a case.
 
 ## Targets that are missed
 
+- `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
+- An update costs 50 µs in TypeScript, against 40, and is not measured in C#. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
 - The browser bundle exceeds the 200 kB that 0.1.0 documented. Its test now allows 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
 - `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.07 s even without its faults ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.

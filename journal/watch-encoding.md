@@ -13,6 +13,7 @@ while it built that, so the SDK moved the watch to a node that started again (bu
   Any other block is whole, and ends the deltas. The random histories of `ledger-state` compare every delta with its whole block.
 - **A snapshot is sent once it would have paid for itself.** Always sending one costs 512 kB for a large match that changes one record, and again after each join.
 - **The node keeps no copy per watcher.** A watch has a tag: the sequence, and a hash of the rest of the delegation's description, whose group can change without a report.
+- **A changed description is sent alone.** At first it cost a snapshot. With standbys and a killed executor, a watcher of recorded matches got 980 B/s, and gets 707. Keeping the snapshot only across checkpoints gave 786, since a promotion has a block of its own.
 - **Parts** have 4,096 keys or 512 KiB of values. Equal watches share the first part and the sorted keys, and encode the rest themselves. Sharing all parts would hold the whole block in memory.
 
 Hidden records were left out of the deltas: stable indexes would show how many there are, and indexes of the visible ones shift.

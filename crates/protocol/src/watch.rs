@@ -15,9 +15,11 @@ pub enum WatchPart {
         block: WatchBlock,
         is_last: bool,
     },
-    /// The base of the checkpoints that follow, until a block changes anything else.
+    /// The base of the checkpoints that follow, until a block changes its records in another way.
     Snapshot(Box<WatchSnapshot>),
     Checkpoint(WatchCheckpoint),
+    /// Replaces that of the snapshot, whose values stay valid.
+    Info(Box<DelegationInfo>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +76,10 @@ impl WatchDecoder {
                 Ok(None)
             }
             WatchPart::Snapshot(_) => Err(create_order_error()),
+            WatchPart::Info(info) => {
+                self.snapshot.as_mut().ok_or_else(create_order_error)?.info = *info;
+                Ok(None)
+            }
             WatchPart::Checkpoint(checkpoint) => self
                 .snapshot
                 .as_mut()

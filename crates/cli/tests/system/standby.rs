@@ -4,7 +4,8 @@ use std::time::Instant;
 
 use anyhow::Result;
 use leasehold_cluster::{ClusterOptions, NodeId, Proxies};
-use leasehold_protocol::Continuation;
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_value};
+use leasehold_protocol::{Continuation, WatchDecoder, WatchFilter, WatchPart};
 
 use crate::support::*;
 
@@ -69,6 +70,40 @@ fn survives_the_kills_of_two_primaries_in_turn_over_tls() {
             matches.stop_without_reverts().await
         },
     );
+}
+
+#[test]
+fn a_watch_learns_of_a_failover_without_another_snapshot() {
+    run_system(add_executor, async |system| {
+        let matches = start_matches(system).await?;
+        let [primary, standby] = wait_for_protection(system, &matches, &[]).await?;
+        let expected = (standby.to_string(), {
+            let mut others =
+                system.list_executors().filter(|node| ![primary, standby].contains(node));
+            others.next().map(|node| node.to_string())
+        });
+        let filter = WatchFilter::Delegation(matches.all[0].handle.get_number());
+        let (mut connection, mut decoder) =
+            (system.connect_to_leader().await?, WatchDecoder::default());
+        let request = LedgerRequest::Watch { id: 1, filter, after_height: None };
+        let (mut response, mut snapshot_count) = (connection.send_request(&request).await?, 0);
+        loop {
+            if let LedgerResponse::WatchPart { part, .. } = response {
+                let part = decode_value(&part)?;
+                if matches!(part, WatchPart::Snapshot(_)) {
+                    snapshot_count += 1;
+                    assert_eq!(snapshot_count, 1);
+                    system.kill_node(primary)?;
+                }
+                let mut infos =
+                    decoder.decode_part(part)?.into_iter().flat_map(|block| block.delegations);
+                if infos.any(|info| (info.executor, info.standby) == expected) {
+                    return matches.stop_without_reverts().await;
+                }
+            }
+            response = connection.receive_response().await?;
+        }
+    });
 }
 
 #[test]

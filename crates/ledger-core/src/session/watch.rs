@@ -55,6 +55,12 @@ impl Watch {
                 self.snapshot_tag = Some(checkpoint.tag);
                 return Ok((checkpoint.encoding.clone(), true));
             }
+            // Only its description has changed, as in a failover.
+            if self.snapshot_tag.is_some_and(|(sequence, _)| sequence == checkpoint.base_tag.0) {
+                self.snapshot_tag = Some(checkpoint.base_tag);
+                let part = WatchPart::Info(Box::new(checkpoint.info.clone()));
+                return Ok((encode_value(&part).into(), false));
+            }
             self.forgone_bytes += checkpoint.saved_bytes;
             if self.forgone_bytes >= checkpoint.snapshot_bytes {
                 self.forgone_bytes = 0;
@@ -65,7 +71,7 @@ impl Watch {
             }
         }
         let part = encodings.get_first_part(&view.watch_cache, effects, (&self.filter, viewer))?;
-        if !part.is_empty {
+        if !part.keeps_snapshot {
             self.snapshot_tag = None;
             self.forgone_bytes *= usize::from(checkpoint.is_some());
         }

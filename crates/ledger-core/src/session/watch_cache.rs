@@ -28,13 +28,14 @@ pub(super) struct EncodedCheckpoint {
     /// What it saves against the whole block, and what a snapshot costs.
     pub saved_bytes: usize,
     pub snapshot_bytes: usize,
-    info: DelegationInfo,
+    pub info: DelegationInfo,
     snapshot: OnceLock<Option<Bytes>>,
 }
 
 pub(super) struct FirstPart {
     pub encoding: Bytes,
-    pub is_empty: bool,
+    /// The block changes no record, so a client's snapshot stays valid.
+    pub keeps_snapshot: bool,
     /// The block's keys and the position of the next part, if there is one.
     pub remainder: Option<(Arc<PendingKeys>, usize)>,
 }
@@ -161,13 +162,18 @@ impl WatchEncodings {
         Ok(self.first_part.get_or_init(|| {
             let keys = effects.list_watch_keys(filter);
             let (block, next) = effects.to_watch_part(&keys, 0, viewer);
-            let is_empty = next.is_none() && block.keys.is_empty() && block.delegations.is_empty();
+            let keeps_snapshot = next.is_none()
+                && block.keys.is_empty()
+                && block
+                    .delegations
+                    .iter()
+                    .all(|info| effects.keeps_checkpoint(info.assignment.number));
             let remainder = next.map(|position| {
                 total_bytes.fetch_add(keys.count_bytes(), Ordering::Relaxed);
                 (Arc::new(PendingKeys { keys, total_bytes: total_bytes.clone() }), position)
             });
             let encoding = self.encode_part(&WatchPart::Records { block, is_last: next.is_none() });
-            FirstPart { encoding, is_empty, remainder }
+            FirstPart { encoding, keeps_snapshot, remainder }
         }))
     }
 }

@@ -84,6 +84,16 @@ impl BlockEffects {
         })
     }
 
+    /// Returns whether the delegation was active and still is, with the same keys and values.
+    pub fn keeps_checkpoint(&self, number: DelegationNumber) -> bool {
+        let [base, row] = self.get_states().map(|state| state.find_delegation(number));
+        base.zip(row).is_some_and(|(base, row)| {
+            row.is_active()
+                && row.sequence == base.sequence
+                && Arc::ptr_eq(&base.lineage, &row.lineage)
+        })
+    }
+
     /// Returns the base of the checkpoint with `info`, unless `viewer` may not read all of it.
     pub fn to_watch_snapshot(
         &self,
