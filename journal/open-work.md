@@ -82,10 +82,10 @@ Read or seen once, without a case.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
 ## Targets that are missed
+- The browser bundle exceeds 200 kB (bug 136), and one test keeps it under 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 
 - `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
 - An update costs 50 µs in TypeScript, against 40, and is not measured in C#. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
-- The browser bundle exceeds the 200 kB that 0.1.0 documented. Its test now allows 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
 - `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.07 s even without its faults ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
@@ -100,6 +100,8 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
+- For P6 the simulator counts one block of backlog as an executor's fault, and `connection_delay` excuses the removal of a partner.
+- Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB. The day of 200,000 matches that closes it and bug 304 has run only at a tenth of its rate.
 
 - The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.
 - The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.

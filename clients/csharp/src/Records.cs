@@ -108,24 +108,24 @@ public sealed class Records : RecordTable
     public ulong Height { get; }
 
     /// <summary>Returns the number of the active delegation that locks the key.</summary>
-    public ulong? GetDelegation(string key) => locks.ElementAtOrDefault(GetIndex(key))?.Get<ulong>("number");
+    public ulong? GetDelegation(string key) => locks[GetIndex(key)]?.Get<ulong>("number");
 
     /// <summary>Returns whether the ledger withheld the record from this client. Its value is then null.</summary>
-    public bool IsPrivate(string key) => privateFlags.ElementAtOrDefault(GetIndex(key));
+    public bool IsPrivate(string key) => privateFlags[GetIndex(key)];
 
     /// <summary>Throws for a private record, which is not known to be 0.</summary>
     public override ulong GetInteger(string key, int offset = 0) =>
         IsPrivate(key) ? throw LeaseholdException.Create("invalid", $"Key \"{key}\" is private.") : base.GetInteger(key, offset);
 
     /// <summary>Returns the sum of the credits that the ledger holds for the key, up to <see cref="ulong.MaxValue"/>.</summary>
-    public ulong GetHeldCredit(string key) => heldCredits.ElementAtOrDefault(GetIndex(key));
+    public ulong GetHeldCredit(string key) => heldCredits[GetIndex(key)];
 
     /// <summary>Returns the part of that sum beyond <see cref="ulong.MaxValue"/>.</summary>
     public System.Numerics.BigInteger GetHeldCreditExcess(string key) =>
-        new(heldCreditExcesses.ElementAtOrDefault(GetIndex(key)) ?? [], isUnsigned: true);
+        new(heldCreditExcesses[GetIndex(key)] ?? [], isUnsigned: true);
 
     /// <summary>Returns why the ledger holds a credit for the key, if it holds one.</summary>
-    public CreditHold? GetCreditHold(string key) => creditHolds.ElementAtOrDefault(GetIndex(key)) is { } hold
+    public CreditHold? GetCreditHold(string key) => creditHolds[GetIndex(key)] is { } hold
         ? new(hold.Get<string>("reason"), hold.Get<ulong?>("delegation"), hold.Get<ulong?>("until_height"))
         : null;
 }

@@ -14,7 +14,7 @@ public sealed class Fields : Dictionary<string, object?>
     /// <summary>Returns the default of <typeparamref name="T"/> for a null or absent field.</summary>
     public T Get<T>(string name) => TryGetValue(name, out var value) && value != null ? (T)value : default!;
 
-    public T[] GetList<T>(string name) => Array.ConvertAll(Get<object?[]?>(name) ?? [], item => item is null ? default! : (T)item);
+    public T[] GetList<T>(string name) => Array.ConvertAll(Get<object?[]?>(name) ?? [], item => (T)item!);
 }
 
 /// <summary>Converts between .NET values and the core's value trees.</summary>

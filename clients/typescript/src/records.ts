@@ -21,8 +21,8 @@ export interface CreditHold {
 export interface RecordsFields extends TableFields {
   height: number;
   delegations: readonly ({ number: number; sequence: number } | null)[];
-  private: readonly (boolean | null)[];
-  heldCredits: readonly (bigint | null)[];
+  private: readonly boolean[];
+  heldCredits: readonly bigint[];
   heldCreditExcesses: readonly (Uint8Array | null)[];
   creditHolds: readonly (CreditHold | null)[];
 }
@@ -101,7 +101,7 @@ export class Records extends RecordTable {
     this.#private = fields.private;
     this.#heldCredits = fields.heldCredits.map(
       (amount, index) =>
-        (amount ?? 0n) +
+        amount +
         (fields.heldCreditExcesses[index]?.reduceRight(
           (high, byte) => (high << 8n) + BigInt(byte),
           0n,

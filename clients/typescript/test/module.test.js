@@ -1,23 +1,13 @@
 import assert from "node:assert/strict";
 import { homedir } from "node:os";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { brotliCompressSync, gzipSync } from "node:zlib";
-import { build } from "esbuild";
 import { decodeModule, encodeModule } from "../dist/core/module-encoding.js";
 import { ENCODED_MODULE } from "../dist/core/module-text.js";
+import { measureBundle } from "../scripts/measure-bundle.js";
 
 test("the browser bundle is at most 230 kB with brotli", async (context) => {
-  const { outputFiles } = await build({
-    entryPoints: [fileURLToPath(new URL("../dist/index.js", import.meta.url))],
-    bundle: true,
-    minify: true,
-    format: "esm",
-    write: false,
-  });
-  const bundle = outputFiles[0].contents;
-  const [brotliBytes, gzipBytes] = [brotliCompressSync(bundle).length, gzipSync(bundle).length];
-  context.diagnostic(`${bundle.length} bytes, ${brotliBytes} with brotli, ${gzipBytes} with gzip`);
+  const { byteCount, brotliBytes, gzipBytes } = await measureBundle();
+  context.diagnostic(`${byteCount} bytes, ${brotliBytes} with brotli, ${gzipBytes} with gzip`);
   assert.ok(brotliBytes <= 230_000, `the bundle has ${brotliBytes} bytes`);
 });
 

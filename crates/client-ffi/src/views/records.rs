@@ -27,11 +27,15 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
             records.values.get_value_bytes() + TREE_BYTES_PER_RECORD * records.values.len();
         drop(std::hint::black_box(Vec::<u8>::with_capacity(byte_count)));
     }
-    // An item beyond a list's end reads as null, false or 0, which most records have.
-    let describe_column = |describe: &dyn Fn(&RecordMetadata) -> Option<Value>| {
-        let count = records.metadata.iter().rposition(|metadata| describe(metadata).is_some());
-        let items = records.metadata[..count.map_or(0, |last| last + 1)].iter();
-        Value::List(items.map(|metadata| describe(metadata).unwrap_or_default()).collect())
+    let describe_column = |default: Value, describe: &dyn Fn(&RecordMetadata) -> Option<Value>| {
+        let mut items = &records.metadata[..];
+        // TypeScript reads an item beyond a list's end as `default`, which most records have.
+        if cfg!(target_family = "wasm") {
+            let last_index = items.iter().rposition(|metadata| describe(metadata).is_some());
+            items = &items[..last_index.map_or(0, |index| index + 1)];
+        }
+        let describe_item = |metadata| describe(metadata).unwrap_or_else(|| default.clone());
+        Value::List(items.iter().map(describe_item).collect())
     };
     let describe_hold = |hold: protocol::CreditHold| {
         map! { reason: hold.get_name(), delegation: hold.get_delegation(), until_height: hold.get_deadline() }
@@ -42,28 +46,33 @@ fn describe_records(height: Height, keys: &dyn ToValue, records: &protocol::Reco
         ("versions\0", Value::from_items(records.metadata.iter().map(|metadata| metadata.version))),
         (
             "delegations\0",
-            describe_column(&|metadata| {
+            describe_column(Value::Null, &|metadata| {
                 metadata.delegation.map(|(number, sequence)| map! { number, sequence })
             }),
         ),
         (
             "private\0",
-            describe_column(&|metadata| metadata.is_private.then_some(Value::Boolean(true))),
+            describe_column(Value::Boolean(false), &|metadata| {
+                metadata.is_private.then_some(Value::Boolean(true))
+            }),
         ),
         (
             "held_credits\0",
-            describe_column(&|metadata| {
+            describe_column(Value::Amount(0), &|metadata| {
                 (metadata.held_credit > 0).then_some(Value::Amount(metadata.held_credit))
             }),
         ),
         (
             "held_credit_excesses\0",
-            describe_column(&|metadata| {
+            describe_column(Value::Null, &|metadata| {
                 (metadata.held_credit_excess > 0)
                     .then(|| metadata.held_credit_excess.to_le_bytes()[..].to_value())
             }),
         ),
-        ("credit_holds\0", describe_column(&|metadata| metadata.hold_reason.map(describe_hold))),
+        (
+            "credit_holds\0",
+            describe_column(Value::Null, &|metadata| metadata.hold_reason.map(describe_hold)),
+        ),
     ];
     // `map!` would copy each column.
     map! { height }

@@ -460,7 +460,7 @@ fn new_leader_gives_an_owners_revoke_three_more_seconds() {
 
 #[test]
 fn ends_a_revoke_by_time_and_counts_no_outage() {
-    for revokers in [&[EXECUTOR], &[ALICE]] {
+    for revokers in [&[EXECUTOR][..], &[ALICE], &[EXECUTOR, ALICE]] {
         let (_, delay) = measure_revoke(revokers, |node| run_for(node, 2000));
         assert!((TTL..TTL + Duration::from_millis(2300)).contains(&delay), "{delay:?}");
     }
