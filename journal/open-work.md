@@ -87,7 +87,7 @@ Read or seen once, without a case.
 - `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
 - An update costs 50 µs in TypeScript, against 40, and is not measured in C#. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
-- `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.07 s even without its faults ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
+- `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.03 to 1.38 s ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
 - After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.

@@ -94,3 +94,16 @@ What remains, from the run with seven workers:
 1. **A tenth of the matches skip each block.** The 719 writes hold 35,800 checkpoints of 82 B. Those matches have 0.8 s, plus 0.06 to 0.08 s from the last snapshots to the seal, plus the next item.
 2. **A notice follows the seal by 120 ms.** Half of the followers have executed the block after 58 ms, and the last after 110 ms. The commit waits for that one, for the sake of its reads. The next credits wait for the commit.
 3. **The 15 shared cores are nearly full.** Blocks take 7.1, reads 2.9, Raft and its connections 1.4, and the checkers 1.0.
+
+## The result
+
+Whole runs of `live-game` on `684f7b16`, in this order, on 32 otherwise idle cores. All three are valid and fail only the limits in bold. No older commit ran in between.
+
+| Seconds that the host withheld | Lag p99 (1.0 s) | Join (1.25 s) | Direct write (0.7 s) | Leave (1.0 s) | Ack p99 | Checkpoints per block | Late | Median block: credit, seal, notice, ms |
+|---|---|---|---|---|---|---|---|---|
+| 80 | **1.38 s** | **1.78 s** | **0.81 s** | **1.22 s** | 44 ms | 31,100 of 93 B | 16% | 145, 463, 596 |
+| 24 | **1.10 s** | **1.48 s** | 0.66 s | 0.94 s | 11 ms | 34,600 of 84 B | 9% | 119, 424, 545 |
+| 16 | **1.03 s** | **1.41 s** | 0.63 s | 0.93 s | 10 ms | 35,400 of 82 B | 8% | 102, 408, 509 |
+
+The lag was 1.58 to 2.02 s on `83ef051c`. Most of the gain is the harness's, which no longer takes the ledger's cores. In the median block the last executor ends its encoding 10 to 28 ms after the seal,
+and the event loops that were never restarted are 94% busy. Without faults, 0.2% of the checkpoints were late.
