@@ -38,7 +38,6 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Archives
 
-- Bug 336 needs a chain's ancestors in its state, and has no test. Bug 337 needs a height for `ledger --save-backup`, because a node verifies an administrator with a linearizable read.
 - A corrupt block in the last segment ends the history there, and is not logged as corruption.
 - `backup --height` says "no longer retained" while the archive with that height is down, and `--from` a voter says that it does not answer. A sink's URL without a user and with `@` in its query is misparsed.
 - `marketplace` has run only with 3,000 matches, and `scripts/compare-feed` only on a busy machine with 500,000 changes.

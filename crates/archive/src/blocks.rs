@@ -254,10 +254,13 @@ impl BlockStore {
                 None => {}
             }
         }
-        Ok(Err(match self.retained_count {
-            0 => {
+        Ok(Err(match runs.back().map(|run| run.log.get_last_height()) {
+            _ if self.retained_count == 0 => {
                 Error::Invalid("this archive keeps no blocks: its block_retention is 0".to_owned())
             }
+            Some(last_height) if last_height < height => Error::Unavailable(format!(
+                "this archive has blocks only up to height {last_height}, below {height}"
+            )),
             _ => {
                 Error::Unavailable(format!("this archive has no snapshot for height {height} yet"))
             }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, value_parser};
 use leasehold_config::{ExecutorConfig, LedgerConfig, RelayConfig};
+use leasehold_protocol::Height;
 
 use crate::logging::LogArguments;
 use crate::supervisor;
@@ -33,6 +34,9 @@ pub struct LedgerArguments {
     /// Save the state of this stopped node as a backup, and exit. For a chain that cannot continue.
     #[arg(long = "save-backup", value_name = "FILE", conflicts_with = "poll_answers")]
     backup_path: Option<PathBuf>,
+    /// With `--save-backup` on an archive: save the state as of this past height.
+    #[arg(long, requires = "backup_path")]
+    height: Option<Height>,
 }
 
 #[derive(Args)]
@@ -53,7 +57,7 @@ pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
     prepare_process(&arguments.node)?;
     let config = LedgerConfig::load(&arguments.node.config_path)?;
     if let Some(path) = &arguments.backup_path {
-        return crate::operator::save_offline_backup(&config, path);
+        return crate::operator::save_offline_backup(&config, path, arguments.height);
     }
     leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))
 }

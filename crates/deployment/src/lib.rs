@@ -165,7 +165,7 @@ pub fn read_generation(directory: &Path) -> Result<u32> {
 /// genesis file stays under its chain's ID. The deployment must then be generated and installed.
 pub fn restore_genesis(
     directory: &Path,
-    backup: &Path,
+    (backup, backup_chain_id): (&Path, ChainId),
     principals: Vec<Principal>,
     generation: u32,
 ) -> Result<()> {
@@ -174,7 +174,8 @@ pub fn restore_genesis(
     let backup = Some(store_file(backup, directory, "backup")?);
     fs::copy(&genesis_path, directory.join(format!("genesis-{}.toml", old_genesis.chain_id)))?;
     let genesis = create_genesis(old_genesis.parameters, principals);
-    Ok(GenesisFile { backup, generation, ..genesis }.save(&genesis_path)?)
+    let chain_id = backup_chain_id.derive_restored_id(genesis.chain_id);
+    Ok(GenesisFile { chain_id, backup, generation, ..genesis }.save(&genesis_path)?)
 }
 
 fn create_deployment(hosts: &HostList, directory: &Path) -> Result<()> {

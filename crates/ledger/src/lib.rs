@@ -38,4 +38,4 @@ mod validator;
 
 use handle::{NodeHandle, SubmitError};
 pub use node::run_ledger;
-pub use offline::load_last_state;
+pub use offline::{load_last_state, write_recovery_stream};

@@ -1,25 +1,22 @@
 //! Reads the state of a stopped node, for the backup of a chain that cannot continue.
 
+use std::io::{BufWriter, Write};
+
 use anyhow::{Context, ensure};
 use leasehold_config::LedgerConfig;
 use leasehold_consensus::LogPosition;
 use leasehold_ledger_state::State;
-use leasehold_protocol::Block;
-use leasehold_replication::Storage;
+use leasehold_protocol::{Block, ChainId, Height, StateHash};
+use leasehold_replication::{SnapshotReader, Storage};
 
+use crate::archive::open_archive;
 use crate::loading::{LoadedState, load_checked_state};
 
 /// Executes the node's whole log, because its last entries may have committed without its knowledge.
 /// The state reads from the data directory, which the returned `Storage` keeps locked.
 pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, State, Storage)> {
     let genesis = config.load_genesis()?;
-    crate::active_version::check_active_version(&config.data_dir)?;
-    let (mut storage, snapshot) = Storage::open_with_retention(
-        &config.data_dir,
-        genesis.chain_id,
-        config.index,
-        config.retains_log(),
-    )?;
+    let (mut storage, snapshot) = open_storage(config, genesis.chain_id)?;
     // A quarantine takes the log too, which another node's snapshot can still make usable.
     let (LoadedState { mut position, mut state, .. }, _) =
         load_checked_state(config, &genesis, &mut storage, snapshot, false)?;
@@ -43,4 +40,30 @@ pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, St
         position = entry.position;
     }
     Ok((position, state, storage))
+}
+
+/// Writes what a running archive sends for a backup as of `height`, and returns that state's hash.
+pub fn write_recovery_stream(
+    config: &LedgerConfig,
+    height: Height,
+    output: impl Write,
+) -> anyhow::Result<StateHash> {
+    ensure!(config.is_archive(), "--height needs an archive, and {} is none", config.name);
+    let chain_id = config.load_genesis()?.chain_id;
+    let _locked_storage = open_storage(config, chain_id)?;
+    let archive = open_archive(config, chain_id)?;
+    Ok(archive.open_recovery_stream(height)?.write_stream(BufWriter::new(output))?)
+}
+
+fn open_storage(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+) -> anyhow::Result<(Storage, Option<SnapshotReader>)> {
+    crate::active_version::check_active_version(&config.data_dir)?;
+    Ok(Storage::open_with_retention(
+        &config.data_dir,
+        chain_id,
+        config.index,
+        config.retains_log(),
+    )?)
 }

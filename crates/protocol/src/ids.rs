@@ -198,9 +198,26 @@ define_number! {
     PrincipalId(u32)
 }
 define_byte_array! {
-    /// Random per genesis. Every signature covers it.
+    /// Random per genesis, except for the prefix that a restore keeps. Every signature covers it.
     ChainId(8)
 }
+
+impl ChainId {
+    const ANCESTRY_BYTES: usize = 4;
+
+    /// Returns the ID of a chain that is restored from a backup of this one.
+    pub fn derive_restored_id(self, random: ChainId) -> ChainId {
+        let mut id = random;
+        id.0[..Self::ANCESTRY_BYTES].copy_from_slice(&self.0[..Self::ANCESTRY_BYTES]);
+        id
+    }
+
+    /// Whether restores connect the two chains. Those of release 0.1.0 and earlier do not.
+    pub fn has_common_ancestor(self, other: ChainId) -> bool {
+        self.0[..Self::ANCESTRY_BYTES] == other.0[..Self::ANCESTRY_BYTES]
+    }
+}
+
 define_byte_array! {
     /// The BLAKE3 hash of a transaction's encoding without its signature.
     TransactionId(32)

@@ -130,7 +130,8 @@ impl Mirror<'_> {
                 "{} mirrors chain {}, and chain {chain_id} is no later restore",
                 self.table.records, previous.chain_id
             );
-            let is_restore = height.0 / GENERATION_HEIGHTS > previous.height.0 / GENERATION_HEIGHTS;
+            let is_restore = chain_id.has_common_ancestor(previous.chain_id)
+                && height.0 / GENERATION_HEIGHTS > previous.height.0 / GENERATION_HEIGHTS;
             ensure!(is_restore, TableConflict(problem));
             warn!("chain {} was restored as {chain_id}; reloading the table", previous.chain_id);
         }

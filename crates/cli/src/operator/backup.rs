@@ -113,22 +113,41 @@ fn is_node_failure(error: &anyhow::Error) -> bool {
         && !matches!(error.downcast_ref(), Some(leasehold_protocol::Error::Unauthorized(_)))
 }
 
-/// Saves the state in the data directory of a stopped ledger node.
-pub fn save_offline_backup(config: &LedgerConfig, path: &Path) -> Result<()> {
+/// Saves the state in the data directory of a stopped ledger node, or an archive's state at `height`.
+pub fn save_offline_backup(
+    config: &LedgerConfig,
+    path: &Path,
+    height: Option<Height>,
+) -> Result<()> {
     let mut backup = PendingBackup::create(path)?;
-    // Opening the storage can create files, which the node must be able to write at its next start.
-    let directory = &config.data_dir;
-    let (position, state, storage) = leasehold_os::run_as_directory_owner(
-        directory,
-        |error| tracing::warn!(%error, "new files in {} will belong to root", directory.display()),
-        || leasehold_ledger::load_last_state(config),
-    )?;
-    state.write_snapshot(&mut backup.file)?;
-    let expected_hash = state.get_hash();
-    drop((state, storage));
-    let source = format!("{} at term {}, index {}", config.name, position.term, position.index);
+    let (expected_hash, source) = match height {
+        Some(height) => {
+            let mut stream = backup.create_scratch_file()?;
+            let write = || leasehold_ledger::write_recovery_stream(config, height, &mut stream);
+            let hash = run_as_node_user(config, write)?;
+            replay_stream(stream, &mut backup).context("cannot replay the blocks")?;
+            (hash, config.name.clone())
+        }
+        None => {
+            let (position, state, _storage) =
+                run_as_node_user(config, || leasehold_ledger::load_last_state(config))?;
+            state.write_snapshot(&mut backup.file)?;
+            let (term, index) = (position.term, position.index);
+            (state.get_hash(), format!("{} at term {term}, index {index}", config.name))
+        }
+    };
     let height = backup.verify_state(expected_hash)?;
     backup.save_file(height, expected_hash, &source)
+}
+
+/// Opening the storage can create files, which the node must be able to write at its next start.
+fn run_as_node_user<T: Send>(config: &LedgerConfig, run: impl FnOnce() -> T + Send) -> T {
+    let directory = &config.data_dir;
+    leasehold_os::run_as_directory_owner(
+        directory,
+        |error| tracing::warn!(%error, "new files in {} will belong to root", directory.display()),
+        run,
+    )
 }
 
 async fn download_state(
@@ -194,7 +213,7 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     let generation = read_generation(directory)?.max(state.get_generation()).saturating_add(1);
     state.start_generation(generation)?;
     let edits = diff_principals(&principals, &backup_principals);
-    restore_genesis(directory, &arguments.file, principals, generation)?;
+    restore_genesis(directory, (&arguments.file, state.get_chain_id()), principals, generation)?;
     let chain_id = generate_deployment(&hosts, directory)?.chain_id;
     print_line!("restored height {height} with state hash {hash} as chain {chain_id}");
     let heading = "these commands would give the chain the backup's keys and permissions:";

@@ -171,12 +171,13 @@ async fn repeats_the_changes_that_the_database_has_lost() -> Result<()> {
     postgres.compare_with_ledger(&fixture.reader, "").await
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs PostgreSQL"]
-async fn reloads_the_table_after_a_restore() -> Result<()> {
-    let (fixture, postgres) = (Fixture::start(10, |_| {})?, Postgres::start().await?);
-    let Fixture { cluster, client, .. } = &fixture;
-    let _sink = start_sink(&fixture, &postgres, &[])?;
+/// Replaces the chain that a running sink mirrors with a restored one, which lacks the record `lost`.
+async fn restore_chain(
+    fixture: &Fixture,
+    postgres: &Postgres,
+    chain_id: ChainId,
+) -> Result<Profile> {
+    let Fixture { cluster, client, .. } = fixture;
     client.write(Transaction::new().put("kept", "saved")).await?;
     let output = fixture.run_command("backup saved")?;
     ensure!(fixture.get_path("saved").exists(), "{output}");
@@ -184,7 +185,7 @@ async fn reloads_the_table_after_a_restore() -> Result<()> {
     postgres.compare_with_ledger(&fixture.reader, "").await?;
 
     cluster.list_ledgers().try_for_each(|node| cluster.wipe_node(node))?;
-    let (chain_id, genesis_path) = (ChainId(rand::random()), fixture.get_path("genesis.toml"));
+    let genesis_path = fixture.get_path("genesis.toml");
     let backup = Some(HashedFile::compute(&fixture.get_path("saved"))?);
     let genesis = GenesisFile::load(&genesis_path)?;
     GenesisFile { chain_id, backup, import: None, generation: 1, ..genesis }.save(&genesis_path)?;
@@ -192,6 +193,29 @@ async fn reloads_the_table_after_a_restore() -> Result<()> {
     fixture.wait_for_sink_log("replace the profile").await?;
     let profile = Profile { chain_id, key: None, ..cluster.get_profile() };
     save_toml(&fixture.get_path("client.toml"), &profile)?;
+    Ok(profile)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs PostgreSQL"]
+async fn keeps_the_table_from_a_restore_of_an_unrelated_chain() -> Result<()> {
+    let (fixture, postgres) = (Fixture::start(10, |_| {})?, Postgres::start().await?);
+    let sink = start_sink(&fixture, &postgres, &[]);
+    restore_chain(&fixture, &postgres, ChainId(rand::random())).await?;
+    assert_refused(&fixture, sink, "is no later restore").await?;
+    let query = "SELECT FROM leasehold_records WHERE key = 'lost'";
+    assert_eq!(postgres.connect().await?.query(query, &[]).await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs PostgreSQL"]
+async fn reloads_the_table_after_a_restore() -> Result<()> {
+    let (fixture, postgres) = (Fixture::start(10, |_| {})?, Postgres::start().await?);
+    let _sink = start_sink(&fixture, &postgres, &[])?;
+    let chain_id =
+        fixture.cluster.get_profile().chain_id.derive_restored_id(ChainId(rand::random()));
+    let profile = restore_chain(&fixture, &postgres, chain_id).await?;
     let reader = Client::new(&profile)?;
     assert_eq!(reader.read(["kept"]).await?.get_value("kept"), Some(&b"saved"[..]));
     postgres.compare_with_ledger(&reader, "").await

@@ -6,7 +6,7 @@ use std::process::Child;
 
 use anyhow::Result;
 use leasehold_config::{
-    ExecutorConfig, LAST_PRINCIPALS_FILE, LedgerConfig, Profile, TlsFiles, save_toml,
+    ExecutorConfig, GenesisFile, LAST_PRINCIPALS_FILE, LedgerConfig, Profile, TlsFiles, save_toml,
 };
 use leasehold_deployment::CertificateAuthority;
 use leasehold_net::{Connector, FrameReader, NodeIdentity, load_client_config, write_frame};
@@ -329,7 +329,12 @@ fn restores_with_the_current_keys_and_permissions() -> Result<()> {
     deployment.kill_nodes();
     run_leasehold(&path, &format!("principal withdraw offline write: {ADMIN}")).unwrap_err();
 
+    let read_chain_id =
+        || GenesisFile::load(&path.join("deployment/genesis.toml")).map(|genesis| genesis.chain_id);
+    let old_chain_id = read_chain_id()?;
     let output = deployment.run_command("restore saved");
+    let chain_id = read_chain_id()?;
+    assert!(chain_id != old_chain_id && chain_id.has_common_ancestor(old_chain_id));
     assert!(output.contains("principal grant unrecorded 'write:' --key"), "{output}");
     deployment.start_voters()?;
     for name in ["stolen", "offline", "unrecorded", "old-admin", "kept", "later"] {

@@ -40,6 +40,18 @@ pub(crate) struct ArchiveHandle {
     unsent_bytes: Arc<Semaphore>,
 }
 
+pub(crate) fn open_archive(config: &LedgerConfig, chain_id: ChainId) -> anyhow::Result<Archive> {
+    let settings = Settings {
+        directory: config.data_dir.clone(),
+        chain_id,
+        history_blocks: count_blocks(config.history_retention.unwrap_or(DEFAULT_HISTORY_RETENTION)),
+        max_history_bytes: config.max_history_bytes.unwrap_or(DEFAULT_MAX_HISTORY_BYTES),
+        retained_blocks: count_blocks(config.block_retention.unwrap_or(DEFAULT_BLOCK_RETENTION)),
+        max_block_bytes: config.max_block_bytes.unwrap_or(DEFAULT_MAX_BLOCK_BYTES),
+    };
+    Archive::open(settings).context("cannot open the archive")
+}
+
 impl ArchiveHandle {
     /// Returns `None` unless the node is an archive. Must be called inside a tokio runtime.
     pub fn start(
@@ -51,19 +63,7 @@ impl ArchiveHandle {
         if !config.is_archive() {
             return Ok(None);
         }
-        let settings = Settings {
-            directory: config.data_dir.clone(),
-            chain_id,
-            history_blocks: count_blocks(
-                config.history_retention.unwrap_or(DEFAULT_HISTORY_RETENTION),
-            ),
-            max_history_bytes: config.max_history_bytes.unwrap_or(DEFAULT_MAX_HISTORY_BYTES),
-            retained_blocks: count_blocks(
-                config.block_retention.unwrap_or(DEFAULT_BLOCK_RETENTION),
-            ),
-            max_block_bytes: config.max_block_bytes.unwrap_or(DEFAULT_MAX_BLOCK_BYTES),
-        };
-        let archive = Arc::new(Archive::open(settings).context("cannot open the archive")?);
+        let archive = Arc::new(open_archive(config, chain_id)?);
         registry.register_collector(Box::new(metrics::ArchiveMetrics(archive.clone())));
         let peers = peers::create_peers(config, chain_id, Handle::current())?;
         let fetch_height = peers::create_height_fetcher(config, chain_id, Handle::current())?;
