@@ -2,6 +2,8 @@
 //! and with which a client reads private records on the ledger.
 
 use std::cmp::Ordering;
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -47,13 +49,27 @@ pub enum Access {
     },
     /// Reading on ledger nodes whatever the signer's principal may. No executor accepts it.
     Reader,
+    /// Reading the committed part of the lineage's recording that is at least `delay_ms` old. No
+    /// executor accepts it, and a ledger node treats its holder as anonymous.
+    DelayedObserver {
+        origin: DelegationNumber,
+        delay_ms: NonZeroU32,
+    },
 }
 
 impl Access {
+    /// Returns zero unless the token is delayed.
+    pub fn get_delay(&self) -> Duration {
+        match self {
+            Self::DelayedObserver { delay_ms, .. } => Duration::from_millis(delay_ms.get().into()),
+            _ => Duration::ZERO,
+        }
+    }
+
     pub fn get_scope(&self) -> Option<&Scope> {
         match self {
             Self::Writer { scope, .. } => Some(scope),
-            Self::Owner { .. } | Self::Observer { .. } | Self::Reader => None,
+            _ => None,
         }
     }
 
@@ -82,13 +98,11 @@ impl Access {
                 (origin, slot, scope.slot_generation, &scope.readable)
                     == (next_origin, next_slot, next_scope.slot_generation, &next_scope.readable)
             }
-            (Self::Observer { origin }, Self::Observer { origin: next_origin }) => {
-                origin == next_origin
-            }
+            (Self::Observer { .. } | Self::DelayedObserver { .. }, _) => self == next,
             _ => false,
         };
-        let message = "the new token has another delegation, slot, generation or `readable` than \
-                       the handle's: join with it instead";
+        let message = "the new token has another delegation, slot, generation, delay or `readable` \
+                       than the handle's: join with it instead";
         is_same_holder.then_some(()).ok_or_else(|| Error::Invalid(message.to_owned()))
     }
 }

@@ -529,7 +529,9 @@ impl IntoFuture for HandleBuilder<ExistingDelegation> {
                     let token = parse_token(token)?;
                     let (origin, slot) = match Token::decode_unverified(&token)?.access {
                         Access::Writer { origin, slot, .. } => (origin, Some(slot)),
-                        Access::Observer { origin } => (origin, None),
+                        Access::Observer { origin } | Access::DelayedObserver { origin, .. } => {
+                            (origin, None)
+                        }
                         Access::Owner { .. } | Access::Reader => {
                             return Err(Error::invalid("the token names no delegation"));
                         }

@@ -252,3 +252,16 @@ fn keeps_observer_channels_for_the_owner_and_other_tokens() {
     assert_eq!(count_opens(sign_token(&get_owner_key(), access, Height(1001))), 4);
     assert_eq!(count_opens(create_open(assignment).token), 1024);
 }
+
+#[test]
+fn opens_no_channel_for_a_delayed_token() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let (origin, delay_ms) = (assignment.origin, std::num::NonZeroU32::MIN);
+    let token =
+        sign_token(&get_owner_key(), Access::DelayedObserver { origin, delay_ms }, Height(100));
+    for writer in [None, Some(create_claim(1, 1))] {
+        let open = Open { token: token.clone(), writer, ..create_open(assignment) };
+        assert!(matches!(fixture.open_channel(open), Err(Error::Unauthorized(_))));
+    }
+}

@@ -190,7 +190,7 @@ impl State {
         };
         let origin = match token.access {
             Access::Reader => return self.get_principal_viewer(id),
-            Access::Owner { .. } => return Viewer::Anonymous,
+            Access::Owner { .. } | Access::DelayedObserver { .. } => return Viewer::Anonymous,
             Access::Writer { origin, .. } | Access::Observer { origin } => origin,
         };
         // A watch may still be delivering the last blocks of an archived delegation.

@@ -228,3 +228,23 @@ fn checkpoint_shows_no_private_record_that_its_owner_deleted_before_the_publicat
         assert_eq!(keys.iter().any(|key| key == ACE), expected);
     }
 }
+
+#[test]
+fn delayed_token_reads_only_what_an_anonymous_reader_does() {
+    let (ledger, number) = revert_private_match();
+    let origin = ledger.get_info(number).assignment.origin;
+    let delay_ms = std::num::NonZeroU32::MIN;
+    for (access, is_private) in
+        [(Access::Observer { origin }, false), (Access::DelayedObserver { origin, delay_ms }, true)]
+    {
+        let token =
+            Token { chain_id: CHAIN_ID, signer: OWNER, valid_until_height: Height::MAX, access };
+        let viewer = ledger.state.find_viewer(Some(&token));
+        assert_eq!(matches!(viewer, Viewer::Anonymous), is_private);
+        let query = Query::Records(KeyList::new([ACE]).unwrap());
+        let Ok(Answer::Records(records)) = ledger.state.answer_viewer(&query, viewer) else {
+            panic!("the answer has no records")
+        };
+        assert_eq!(records.metadata[0].is_private, is_private);
+    }
+}

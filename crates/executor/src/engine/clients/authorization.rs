@@ -38,7 +38,7 @@ impl VerifiedToken {
             Access::Writer { origin, slot, ref scope } => {
                 Some(Holder::Writer { origin, slot, generation: scope.slot_generation })
             }
-            Access::Observer { .. } => {
+            Access::Observer { .. } | Access::DelayedObserver { .. } => {
                 let suffix = self.encoding.last_chunk().expect("a token ends with its signature");
                 Some(Holder::Observer { token_id: u64::from_le_bytes(*suffix) })
             }
@@ -83,6 +83,9 @@ impl Authorization {
         *work_bytes += access.get_scope().map_or(0, count_rules) * keys.len() * RULE_KEY_BYTES;
         let problem = match (access, claim) {
             (Access::Reader, _) => "the token is only for reading the ledger".to_owned(),
+            (Access::DelayedObserver { .. }, _) => {
+                "a delayed token opens nothing on an executor: join through a relay".to_owned()
+            }
             (Access::Owner { lease }, _) if *lease != assignment.lease => {
                 format!("the owner's token is for lease {lease}, not {}", assignment.lease)
             }
