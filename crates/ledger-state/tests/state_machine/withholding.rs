@@ -232,7 +232,7 @@ fn checkpoint_shows_no_private_record_that_its_owner_deleted_before_the_publicat
 #[test]
 fn delayed_token_reads_only_what_an_anonymous_reader_does() {
     let (ledger, number) = revert_private_match();
-    let origin = ledger.get_info(number).assignment.origin;
+    let origin = ledger.find_info(number).unwrap().assignment.origin;
     let delay_ms = std::num::NonZeroU32::MIN;
     for (access, is_private) in
         [(Access::Observer { origin }, false), (Access::DelayedObserver { origin, delay_ms }, true)]
