@@ -56,6 +56,7 @@ fn create_state() -> State {
         has_standby: false,
         reassigns: false,
         recovery_timeout_ms: None,
+        is_recorded: false,
         prefixes: Default::default(),
         temporary: Default::default(),
         program: None,

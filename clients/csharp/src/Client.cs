@@ -66,6 +66,14 @@ public sealed class Client(ClientOptions options) : IDisposable
         } while (afterHeight != null);
     }
 
+    /// <summary>Yields the start and every committed transaction of a delegation with <c>Record</c> and of its successors, from any archive. Throws <c>gap</c> if none has the last transactions.</summary>
+    public IAsyncEnumerable<RecordingFrame> ReadRecordingAsync(string name, RecordingOptions? options = null, CancellationToken cancellation = default)
+    {
+        State? previous = null;
+        Fields input = new() { ["name"] = name, ["token"] = options?.Token, ["follow"] = options?.Follow, ["from_latest"] = options?.FromLatest, ["pack_updates"] = true };
+        return driver.IterateStream("read_recording", input, fields => new RecordingFrame(fields, ref previous), cancellation);
+    }
+
     /// <summary>Locks the keys and opens a handle. It is idempotent on the name, so a retry charges no fee.</summary>
     public Task<Delegation> DelegateAsync(string name, DelegateOptions options, CancellationToken cancellation = default) =>
         OpenHandleAsync("delegate", "name", name, options, cancellation);

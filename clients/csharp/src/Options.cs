@@ -169,6 +169,9 @@ public sealed class DelegateOptions : HandleOptions
     /// <summary>How long after a revert the executor may take to return and commit the applied transactions, up to 5 minutes. 0 by default, or 8 s with a standby.</summary>
     public TimeSpan? RecoveryTimeout { get; set; }
 
+    /// <summary>Has the archives store every committed transaction, for <see cref="Client.ReadRecordingAsync"/>.</summary>
+    public bool Record { get; set; }
+
     /// <summary>30 minutes by default.</summary>
     public TimeSpan? Duration { get; set; }
 
@@ -200,6 +203,7 @@ public sealed class DelegateOptions : HandleOptions
         fields["standby"] = Standby;
         fields["reassign"] = Reassign;
         fields["recovery_timeout_ms"] = RecoveryTimeout;
+        fields["record"] = Record;
         fields["duration_ms"] = Duration;
         fields["checkpoint_interval_ms"] = CheckpointInterval;
         fields["weight"] = Weight;

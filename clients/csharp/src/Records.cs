@@ -148,7 +148,7 @@ public sealed class State : RecordTable
 {
     internal State(Fields fields) : base(fields) => (Delegation, Sequence) = (fields.Get<ulong>("delegation"), fields.Get<ulong>("sequence"));
 
-    internal State(State previous, Fields update, List<string> writtenKeys) : base(previous, update, writtenKeys) => (Delegation, Sequence) = (previous.Delegation, update.Get<ulong>("sequence"));
+    internal State(State previous, Fields update, List<string> writtenKeys) : base(previous, update, writtenKeys) => (Delegation, Sequence) = (update.Get<ulong?>("delegation") ?? previous.Delegation, update.Get<ulong>("sequence"));
 
     public ulong Delegation { get; }
 

@@ -13,6 +13,7 @@ import {
   HANDLE_OPTIONS,
   JOIN_OPTIONS,
   PROGRAM_CHANGE_OPTIONS,
+  RECORDING_OPTIONS,
 } from "./option-names.js";
 import type {
   ClientOptions,
@@ -20,8 +21,9 @@ import type {
   HandleOptions,
   JoinOptions,
   ProgramChange,
+  RecordingOptions,
 } from "./options.js";
-import { Records, type RecordsFields } from "./records.js";
+import { type Changes, Records, type RecordsFields, State, type StateFields } from "./records.js";
 import { toBytes, Transaction } from "./transaction.js";
 import type {
   Assignment,
@@ -45,6 +47,22 @@ export interface WatchBlock {
   height: number;
   records: Records;
   delegations: readonly DelegationInfo[];
+}
+
+/** The first state of a read, or the state after one committed transaction or addition of keys. */
+export interface RecordingFrame {
+  sequence: number;
+  state: State;
+  /** All keys in the first frame, and after a hole. */
+  changedKeys: readonly string[];
+  /** Since the start of the first frame's delegation, without the pauses between delegations. */
+  timeMs: number;
+  /** The slot that submitted the transaction, if one did. */
+  writer: number | null;
+  /** Of a call of the program, if the reader may see that slot's inputs. */
+  input: Uint8Array | null;
+  /** The transactions since the previous frame that no archive has. `state` includes them. */
+  missedCount: number;
 }
 
 export class Client {
@@ -189,6 +207,31 @@ export class Client {
     } while (afterHeight !== null);
   }
 
+  /**
+   * Yields the start and every committed transaction of a delegation with `record` and of its
+   * successors, from any archive. With a player's or an observer's token, `name` may be empty.
+   * Throws `gap` if no archive has the last transactions.
+   */
+  async *readRecording(
+    name: string,
+    options: RecordingOptions = {},
+  ): AsyncGenerator<RecordingFrame, void> {
+    type Frame = Omit<RecordingFrame, "state"> & Changes & { state: StateFields | null };
+    const frames = this.#driver.iterateStream<Frame>("read_recording", {
+      ...options,
+      name,
+      packUpdates: true,
+    });
+    let state!: State, changedKeys;
+    for await (const frame of frames) {
+      [state, changedKeys] = frame.state
+        ? [new State(frame.state), frame.changedKeys]
+        : state.applyChanges(frame);
+      const { sequence, timeMs, writer, input, missedCount } = frame;
+      yield { sequence, state, changedKeys, timeMs, writer, input, missedCount };
+    }
+  }
+
   /** Locks the keys and opens a handle. It is idempotent on `name`, so a retry charges no fee. */
   async delegate(name: string, options: DelegateOptions): Promise<Delegation> {
     const transaction = options.transaction?.getEncoding();
@@ -297,6 +340,7 @@ guardMethods(Client.prototype, {
   delegate: [1, DELEGATE_OPTIONS],
   join: [1, JOIN_OPTIONS],
   read: [1, { minHeight: 0 }],
+  readRecording: [1, RECORDING_OPTIONS],
   // It takes a whole error.
   resolveTransaction: [0],
   resume: [1, PROGRAM_CHANGE_OPTIONS],

@@ -1,4 +1,4 @@
-export { Client, type WatchBlock } from "./client.js";
+export { Client, type RecordingFrame, type WatchBlock } from "./client.js";
 export type { Delegation } from "./delegation.js";
 export {
   CheckpointExpiredError,

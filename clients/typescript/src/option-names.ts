@@ -10,6 +10,7 @@ import type {
   LockOptions,
   MessageOptions,
   ProgramChange,
+  RecordingOptions,
   TokenOptions,
 } from "./options.js";
 
@@ -51,6 +52,12 @@ export const MESSAGE_OPTIONS: OptionNames<MessageOptions> = { observers: 0, slot
 
 export const PROGRAM_CHANGE_OPTIONS: OptionNames<ProgramChange> = { fuel: 0, program: 0 };
 
+export const RECORDING_OPTIONS: OptionNames<RecordingOptions> = {
+  follow: 0,
+  fromLatest: 0,
+  token: 0,
+};
+
 export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
   ...HANDLE_OPTIONS,
   ...LOCK_OPTIONS,
@@ -64,6 +71,7 @@ export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
   public: 0,
   randomSeed: 0,
   reassign: 0,
+  record: 0,
   recoveryTimeoutMs: 0,
   region: 0,
   remainders: 0,

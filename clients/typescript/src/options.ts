@@ -115,6 +115,8 @@ export interface DelegateOptions extends HandleOptions, LockOptions {
    * up to 5 minutes. A rollback is reported that much later. 0 by default, or 8 s with `standby`.
    */
   recoveryTimeoutMs?: number;
+  /** Has the archives store every committed transaction, for `readRecording`. */
+  record?: boolean;
   /** 30 minutes by default. */
   durationMs?: number;
   /** 1 s by default. */
@@ -173,4 +175,13 @@ export interface TokenOptions {
   bytesPerSecond?: number;
   /** One hour by default. */
   validityMs?: number;
+}
+
+export interface RecordingOptions {
+  /** Reads as this token's holder, in place of the client's key or token. */
+  token?: string;
+  /** Waits for later transactions until the name has an outcome. */
+  follow?: boolean;
+  /** Begins with the last state that the reader may see. */
+  fromLatest?: boolean;
 }

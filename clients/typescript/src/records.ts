@@ -139,6 +139,8 @@ export class Records extends RecordTable {
 
 /** The records that one update changed, with their new values. */
 export interface Changes {
+  /** Present in a recording, which continues across delegations. */
+  delegation?: number;
   sequence: number;
   /** The version that all of them have now. */
   version: string;
@@ -170,7 +172,7 @@ export class State extends RecordTable {
 
   /** Returns the next state and the keys that changed. This state stays as it is. */
   applyChanges(update: Changes): [State, readonly string[]] {
-    const { sequence, version, changes } = update;
+    const { delegation = this.delegation, sequence, version, changes } = update;
     const keys = update.keys ?? this.keys;
     const copyColumn = <T>(column: readonly (T | null)[]): (T | null)[] =>
       update.keys?.map((key) => column[this.findIndex(key) ?? -1] ?? null) ?? column.slice();
@@ -185,7 +187,7 @@ export class State extends RecordTable {
       versions[index] = length < 0 ? null : version;
       writtenKeys.push(keys[index] as string);
     }
-    const { delegation, prefixes } = this;
+    const { prefixes } = this;
     const next = new State({ delegation, prefixes, sequence, keys, values, versions });
     return [next, update.changedKeys ?? writtenKeys];
   }

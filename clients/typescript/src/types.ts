@@ -111,6 +111,7 @@ export interface DelegationInfo {
     weight: number;
     closedSlots: bigint;
     recoveryTimeoutMs: number;
+    record: boolean;
     program: {
       hash: string;
       /** The program that `hash` replaces, until a checkpoint has the switch. */

@@ -27,6 +27,8 @@ pub struct Delegation {
     pub reassign: bool,
     /// How long it stays `recoverable` while its executor has no lease.
     pub recovery_timeout_ms: u64,
+    /// Whether the archives store its transactions.
+    pub record: bool,
     pub state: DelegationState,
     /// Null while the delegation is active.
     pub reason: Option<EndReason>,
@@ -247,6 +249,7 @@ impl From<&DelegationInfo> for Delegation {
             standby_requested: info.terms.has_standby,
             reassign: info.terms.reassigns,
             recovery_timeout_ms: info.terms.get_recovery_timeout().as_millis() as u64,
+            record: info.terms.is_recorded,
             state: match end {
                 None => DelegationState::Active,
                 Some(end) if end.is_reverted => DelegationState::Reverted,

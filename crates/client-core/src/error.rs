@@ -56,6 +56,8 @@ pub enum Error {
     BufferFull { buffered_bytes: usize, limit: usize },
     #[error("{0}")]
     Configuration(String),
+    #[error("no archive has the rest of the recording, whose last sequence is {sequence}")]
+    RecordingTruncated { sequence: Sequence },
 }
 
 fn describe_program_error(info: &DelegationInfo) -> String {
@@ -76,6 +78,7 @@ impl Error {
             Self::Conflict(_) => "resume_conflict",
             Self::BufferFull { .. } => "overloaded",
             Self::Configuration(_) => "invalid",
+            Self::RecordingTruncated { .. } => "gap",
         }
     }
 

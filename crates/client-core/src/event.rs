@@ -6,7 +6,7 @@ use bytes::Bytes;
 pub use leasehold_protocol::wire::ConnectionState;
 use leasehold_protocol::{
     AdditionId, Assignment, DelegationInfo, DelegationNumber, FIRST_NAMED_ID, Height, KeyList,
-    KeyPreamble, Sequence, SlotIndex, Version, visit_changes,
+    KeyPreamble, Sequence, SlotIndex, UpdateCause, UpdateEntry, Version, visit_changes,
 };
 
 use crate::{Error, State};
@@ -108,6 +108,18 @@ pub struct Update {
 }
 
 impl Update {
+    pub(crate) fn from_entry(entry: &UpdateEntry<'_>, original_keys: &KeyList) -> Self {
+        let (mut writer, mut tick, mut addition) = (None, None, None);
+        match entry.cause {
+            UpdateCause::Slot(slot) => writer = Some(slot),
+            UpdateCause::Timer { tick: number } => tick = Some(number),
+            UpdateCause::Addition(id) => addition = Some(id),
+            UpdateCause::Program => {}
+        }
+        let (sequence, delta) = (entry.sequence, Bytes::copy_from_slice(entry.delta));
+        Self { sequence, writer, tick, addition, original_keys: original_keys.clone(), delta }
+    }
+
     /// Returns each key that was written, added or released once, in the order of the delegation's
     /// keys.
     pub fn list_changed_keys(&self) -> Vec<&str> {

@@ -190,7 +190,7 @@ impl Handle {
     }
 }
 
-fn pack_written_values(state: &State, update: &Update) -> Vec<u8> {
+pub fn pack_written_values(state: &State, update: &Update) -> Vec<u8> {
     let mut changes = Vec::with_capacity(1024);
     for index in state.list_written_indexes(update) {
         let value = state.values.get_value(index);

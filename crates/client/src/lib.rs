@@ -10,8 +10,8 @@ pub use api::*;
 pub use driver::Host;
 pub use leasehold_client_core::{
     ChangeBatch, ClientOptions, Committed, Conflict, ConnectionState, Error, Event, HandleOptions,
-    NodeChoice, ReadOptions, Record, Records, RequestOptions, Result, Rollback, Started, State,
-    Submitted, Transaction, TransactionBuffer, TransactionNumber, Update,
+    NodeChoice, ReadOptions, Record, RecordingFrame, Records, RequestOptions, Result, Rollback,
+    Started, State, Submitted, Transaction, TransactionBuffer, TransactionNumber, Update,
 };
 #[cfg(feature = "native")]
 pub use leasehold_config::Profile;

@@ -187,6 +187,7 @@ fn create_notice(index: usize) -> LeaseEvent {
             has_standby: false,
             reassigns: false,
             recovery_timeout_ms: None,
+            is_recorded: false,
             program: None,
         },
         byte_count: count_grant_bytes(grant.keys.get_keys(), grant.records.get_value_bytes()),

@@ -89,7 +89,9 @@ impl State {
                 check_limit("the echo's size in bytes", bytes.len(), ECHO_BYTES)?;
                 Answer::Echo(bytes.clone())
             }
-            Query::History(_) => return Err(leasehold_protocol::create_no_archive_error(&[])),
+            Query::History(_) | Query::Recording(_) => {
+                return Err(leasehold_protocol::create_no_archive_error(&[]));
+            }
             Query::Parameters => Answer::Parameters(*self.get_parameters()),
         })
     }

@@ -35,11 +35,13 @@ pub(crate) struct SessionDriver {
 impl SessionDriver {
     pub fn new(node: NodeHandle, nonce: [u8; 16]) -> Self {
         let connection = node.0.connection_count.fetch_add(1, Ordering::Relaxed);
+        let mut session = Session::new(connection, nonce);
+        session.has_archives = !node.get_config().archives.is_empty();
         Self {
             views: node.0.view.subscribe(),
             node,
             connection,
-            session: Session::new(connection, nonce),
+            session,
             view: None,
             responses: None,
             read_indexes: FuturesOrdered::new(),

@@ -89,6 +89,8 @@ pub struct Terms {
     /// `None` selects the default of [`Self::get_recovery_timeout`].
     pub recovery_timeout_ms: Option<u32>,
     pub slot_generations: crate::SlotGenerations,
+    /// The archives store every committed transaction.
+    pub is_recorded: bool,
 }
 
 crate::define_layout!(Terms {
@@ -98,6 +100,7 @@ crate::define_layout!(Terms {
         upgrade,
         recovery_timeout_ms,
         slot_generations,
+        is_recorded,
     ],
 });
 

@@ -78,6 +78,8 @@ pub enum Query {
     DelegationByKey(String),
     /// `History`, from an archive. It shows no private record, whoever reads it.
     History(crate::HistoryQuery),
+    /// `Recording`, from an archive.
+    Recording(crate::RecordingQuery),
 }
 
 impl Query {
@@ -93,6 +95,7 @@ impl Query {
                 | Self::DelegationByKey(_)
                 | Self::ListDelegations { .. }
                 | Self::UnreachableDelegation(_)
+                | Self::Recording(_)
         )
     }
 }
@@ -135,6 +138,7 @@ pub enum Answer {
     #[cfg_attr(target_family = "wasm", serde(deserialize_with = "crate::wire::refuse_value"))]
     Versions(crate::VersionReport),
     History(crate::ChangePage),
+    Recording(crate::RecordingPage),
 }
 
 /// Records at one height. Both fields have one element per key.

@@ -68,6 +68,9 @@ pub struct DelegateArguments {
     /// to 5m [default: 0s, or 8s with --standby]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     recovery_timeout: Option<Duration>,
+    /// Have the archives store every committed transaction, for `leasehold recording`.
+    #[arg(long)]
+    record: bool,
     /// Run this program on the executor: a hash that `program deploy` printed.
     #[arg(long, value_name = "HASH")]
     program: Option<leasehold_protocol::ProgramHash>,
@@ -169,6 +172,7 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
         .checkpoint_interval(arguments.interval)
         .standby(arguments.standby)
         .reassign(arguments.reassign)
+        .record(arguments.record)
         .weight(arguments.weight);
     if let Some(timeout) = arguments.recovery_timeout {
         builder = builder.recovery_timeout(timeout);

@@ -9,6 +9,7 @@ mod messages;
 mod output;
 mod programs;
 mod quotas;
+mod recording;
 mod records;
 pub mod relays;
 mod replacement;
@@ -87,6 +88,8 @@ pub enum ClientCommand {
     Changes(Invocation<changes::ChangesArguments>),
     /// Show the settled changes of one key, from an archive.
     History(Invocation<changes::HistoryArguments>),
+    /// Show every committed transaction of a delegation, from an archive.
+    Recording(Invocation<recording::RecordingArguments>),
     /// Show the ledger nodes and the executors, and which are safe to restart.
     Status(Invocation<status::StatusArguments>),
     /// Show the size of the state and its limits. An administrator can change a limit.
@@ -161,6 +164,7 @@ impl ClientCommand {
             Self::Watch(invocation) => invocation.run(feeds::watch_changes),
             Self::Changes(invocation) => invocation.run(changes::show_changes),
             Self::History(invocation) => invocation.run(changes::show_history),
+            Self::Recording(invocation) => invocation.run(recording::show_recording),
             Self::Status(invocation) => invocation.run(status::show_status),
             Self::Quota(invocation) => invocation.run(quotas::manage_quotas),
         }

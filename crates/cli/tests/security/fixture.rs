@@ -93,6 +93,7 @@ impl Fixture {
             has_standby: false,
             reassigns: false,
             recovery_timeout_ms: None,
+            is_recorded: false,
             prefixes: Default::default(),
             temporary: Default::default(),
             private_prefixes: Default::default(),

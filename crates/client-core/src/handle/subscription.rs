@@ -1,6 +1,5 @@
 //! Passes updates to a subscriber, and follows how far they have advanced its state.
 
-use bytes::Bytes;
 use leasehold_protocol::wire::{Subscription, decode_messages, get_update_cost};
 use leasehold_protocol::{UpdateCause, UpdateEntry};
 
@@ -51,16 +50,7 @@ impl Handle {
 
     pub(super) fn report_update(&mut self, environment: &mut Environment, entry: &UpdateEntry<'_>) {
         let Startup::Complete(keys) = &self.startup else { return };
-        let (mut writer, mut tick, mut addition) = (None, None, None);
-        match entry.cause {
-            UpdateCause::Slot(slot) => writer = Some(slot),
-            UpdateCause::Timer { tick: number } => tick = Some(number),
-            UpdateCause::Addition(id) => addition = Some(id),
-            UpdateCause::Program => {}
-        }
-        let (sequence, delta) = (entry.sequence, Bytes::copy_from_slice(entry.delta));
-        let original_keys = keys.get_original_keys().clone();
-        let update = Update { sequence, writer, tick, addition, original_keys, delta };
+        let update = Update::from_entry(entry, keys.get_original_keys());
         self.outcomes.subscriber.iter_mut().for_each(|position| position.advance_past(entry));
         self.outcomes.emit_event(environment, Event::Update(update));
     }

@@ -36,7 +36,11 @@ pub(crate) enum Pool {
 
 impl Pool {
     pub fn for_query(query: &Query) -> Self {
-        if matches!(query, Query::History(_)) { Self::Archives } else { Self::Ledger }
+        if matches!(query, Query::History(_) | Query::Recording(_)) {
+            Self::Archives
+        } else {
+            Self::Ledger
+        }
     }
 }
 

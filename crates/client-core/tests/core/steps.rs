@@ -32,6 +32,7 @@ pub fn create_delegation(fixture: &mut Fixture, number: u64, lease: u64) -> Assi
             has_standby: false,
             reassigns: false,
             recovery_timeout_ms: None,
+            is_recorded: false,
             program: None,
             upgrade: Default::default(),
         },

@@ -99,6 +99,7 @@ pub fn create_client_call(
             });
             Box::pin(async { Ok(stream) })
         }
+        "read_recording" => super::recording::create_recording_call(client, arguments)?,
         "read_history" => {
             let (key, after_height): (String, _) =
                 (arguments.take("key")?, arguments.take("after_height")?);

@@ -3,6 +3,7 @@
 mod client;
 mod handle;
 mod open;
+mod recording;
 mod token;
 
 use std::future::Future;

@@ -116,6 +116,7 @@ fn describe_delegation(
         "weight" => weight,
         "standby" => standby,
         "reassign" => reassign,
+        "record" => record,
         "recovery_timeout_ms" => recovery_timeout,
         "remote_standby" => remote_standby,
         "random_seed" => random_seed,

@@ -51,7 +51,7 @@ impl ToValue for Terms {
             map! { hash: program.hash.to_string(), previous_hash, tick_ms, tick_ns: program.tick_period_ns, random_seed, fuel: program.fuel_limit }
         });
         let recovery_timeout_ms = self.get_recovery_timeout().as_millis() as u64;
-        map! { end_height, checkpoint_interval_ms, weight, closed_slots, recovery_timeout_ms, program }
+        map! { end_height, checkpoint_interval_ms, weight, closed_slots, recovery_timeout_ms, record: self.is_recorded, program }
     }
 }
 

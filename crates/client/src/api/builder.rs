@@ -44,6 +44,7 @@ pub struct NewDelegation {
     has_standby: bool,
     reassigns: bool,
     recovery_timeout: Option<Duration>,
+    is_recorded: bool,
     program: Option<ProgramTerms>,
     random_seed: Option<u64>,
     fuel_limit: Option<u32>,
@@ -77,6 +78,7 @@ impl Client {
             has_standby: false,
             reassigns: false,
             recovery_timeout: None,
+            is_recorded: false,
             program: None,
             random_seed: None,
             fuel_limit: None,
@@ -375,6 +377,13 @@ impl HandleBuilder<NewDelegation> {
         self
     }
 
+    /// Has the archives store every committed transaction, for [`Client::read_recording`]. A
+    /// deployment without an archive refuses it.
+    pub fn record(mut self, is_enabled: bool) -> Self {
+        self.subject.is_recorded = is_enabled;
+        self
+    }
+
     /// Has the executor run a program that this principal has deployed: for each
     /// [`call`](Delegation::call), and once per `tick_period`.
     pub fn program(mut self, hash: ProgramHash, tick_period: Option<Duration>) -> Self {
@@ -471,6 +480,7 @@ impl NewDelegation {
             has_standby: self.has_standby,
             reassigns: self.reassigns,
             recovery_timeout_ms: self.recovery_timeout.map(|timeout| timeout.as_millis() as u32),
+            is_recorded: self.is_recorded,
             program: self.program.map(|terms| ProgramTerms {
                 random_seed: self.random_seed,
                 fuel_limit: self.fuel_limit.unwrap_or(terms.fuel_limit),

@@ -599,6 +599,7 @@ pub fn create_delegate(name: &str, record_count: usize) -> Delegate {
         has_standby: false,
         reassigns: false,
         recovery_timeout_ms: None,
+        is_recorded: false,
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),

@@ -52,6 +52,8 @@ pub struct Session {
     responses: VecDeque<LedgerResponse>,
     commands: VecDeque<Command>,
     validations: VecDeque<Validation>,
+    /// If false, it refuses the term `record`. Execution cannot, since archives are not on the chain.
+    pub has_archives: bool,
 }
 
 impl Session {
@@ -69,6 +71,7 @@ impl Session {
             responses: VecDeque::new(),
             commands: VecDeque::new(),
             validations: VecDeque::new(),
+            has_archives: true,
         }
     }
 
@@ -273,6 +276,12 @@ impl Session {
         if let Some(receipt) = view.state.find_receipt(&transaction.id) {
             self.responses.push_back(LedgerResponse::Receipt { id, receipt });
             return Ok(());
+        }
+        let delegates = transaction.transaction.body.get_delegates();
+        if !self.has_archives && delegates.iter().any(|request| request.is_recorded) {
+            let message = "`record` needs an archive, and the deployment has none: add `[[archive]]` \
+                           to the host list, or start `leasehold dev` with `--archives 1`";
+            return Err(Error::Invalid(message.to_owned()));
         }
         if !may_relay || view.leader.is_none() {
             view.check_leading()?;

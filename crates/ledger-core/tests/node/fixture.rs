@@ -52,6 +52,7 @@ pub fn create_delegate(name: &str) -> Body {
         has_standby: false,
         reassigns: false,
         recovery_timeout_ms: None,
+        is_recorded: false,
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),

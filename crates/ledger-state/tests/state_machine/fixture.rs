@@ -83,6 +83,7 @@ pub fn create_delegate(name: &str, keys: &[impl AsRef<str>]) -> Delegate {
         has_standby: false,
         reassigns: false,
         recovery_timeout_ms: None,
+        is_recorded: false,
         prefixes: Default::default(),
         temporary: Default::default(),
         private_prefixes: Default::default(),

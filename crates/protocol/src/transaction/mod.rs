@@ -168,6 +168,7 @@ pub struct Delegate {
     pub program: Option<crate::ProgramTerms>,
     /// As in [`crate::Terms`].
     pub recovery_timeout_ms: Option<u32>,
+    pub is_recorded: bool,
 }
 
 crate::define_layout!(Delegate {
@@ -177,6 +178,7 @@ crate::define_layout!(Delegate {
     added: [
         public,
         recovery_timeout_ms,
+        is_recorded,
     ],
 });
 

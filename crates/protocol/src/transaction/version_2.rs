@@ -218,6 +218,7 @@ impl From<Delegate> for super::Delegate {
             has_standby: old.has_standby,
             reassigns: old.reassigns,
             recovery_timeout_ms: None,
+            is_recorded: false,
             affinity: old.affinity,
             program: old.program.map(Into::into),
         }

@@ -117,6 +117,11 @@ pub fn decode_value<'a, T: Deserialize<'a>>(encoding: &'a [u8]) -> Result<T, Err
     postcard::from_bytes_exact(encoding).map_err(|error| Error::Malformed(error.to_string()))
 }
 
+/// Decodes the value with which `input` starts, and returns it with the remaining input.
+pub fn take_value<'a, T: Deserialize<'a>>(input: &'a [u8]) -> Result<(T, &'a [u8]), Error> {
+    postcard::take_from_bytes(input).map_err(|error| Error::Malformed(error.to_string()))
+}
+
 /// Decodes the messages of one payload. The iterator ends after an error.
 #[inline]
 pub fn decode_messages<'a, T: Deserialize<'a>>(

@@ -100,7 +100,7 @@ impl Backend {
             assignment, name: String::new(), owner: PrincipalId(0), executor: "executor".to_owned(),
             terms: Terms {
                 end_height: Height::MAX, checkpoint_interval_ms: 1000, weight: 1, closed_slots: 0,
-                has_standby: false, reassigns: false, slot_generations, recovery_timeout_ms, program, upgrade,
+                has_standby: false, reassigns: false, slot_generations, recovery_timeout_ms, program, upgrade, is_recorded: false,
             },
             committed_sequence: Sequence(history.len() as u64 - 1), committed_height: start_height,
             private_prefixes: KeyList::new(["secret"]).unwrap(), is_reserved: false,

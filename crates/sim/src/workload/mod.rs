@@ -104,6 +104,7 @@ fn create_delegate(name: String, keys: KeyList) -> Delegate {
         has_standby: false,
         reassigns: false,
         recovery_timeout_ms: None,
+        is_recorded: false,
         affinity: None,
         program: None,
     }

@@ -219,6 +219,7 @@ impl From<Terms> for protocol::Terms {
             has_standby: old.has_standby,
             reassigns: old.reassigns,
             recovery_timeout_ms: None,
+            is_recorded: false,
             program: old.program.map(Into::into),
         }
     }
