@@ -82,6 +82,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    leasehold_os::exit_on_unhandled_signals();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return client::report_usage_error(error),

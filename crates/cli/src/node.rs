@@ -3,9 +3,10 @@
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use leasehold_config::{ExecutorConfig, LedgerConfig, RelayConfig};
+use leasehold_ledger::Exit;
 use leasehold_protocol::Height;
 
 use crate::logging::LogArguments;
@@ -14,7 +15,7 @@ use crate::supervisor;
 #[derive(Args)]
 pub struct NodeArguments {
     /// The node's configuration, as `init` or `dev` wrote it.
-    #[arg(long = "config", value_name = "FILE")]
+    #[arg(long = "config", env = "LEASEHOLD_CONFIG", value_name = "FILE")]
     config_path: PathBuf,
     #[command(flatten)]
     logging: LogArguments,
@@ -37,6 +38,10 @@ pub struct LedgerArguments {
     /// With `--save-backup` on an archive: save the state as of this past height.
     #[arg(long, requires = "backup_path")]
     height: Option<Height>,
+    /// Let this voter, which may be running, begin a new chain, and exit. With
+    /// requires_start_command, run it once for all five. Never run it after a loss of data.
+    #[arg(long, conflicts_with_all = ["poll_answers", "backup_path"])]
+    start_chain: bool,
 }
 
 #[derive(Args)]
@@ -59,7 +64,17 @@ pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
     if let Some(path) = &arguments.backup_path {
         return crate::operator::save_offline_backup(&config, path, arguments.height);
     }
-    leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))
+    if arguments.start_chain {
+        return leasehold_ledger::permit_chain_start(&config);
+    }
+    match leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))? {
+        Exit::Stopped => Ok(()),
+        Exit::Restart => {
+            tracing::info!("restarting to begin the chain");
+            crate::logging::flush_logs();
+            Err(leasehold_os::restart_process()).context("cannot restart")
+        }
+    }
 }
 
 pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {

@@ -133,6 +133,8 @@ impl<'a> Layout<'a> {
             data_dir,
             genesis: directory.join("genesis.toml"),
             start_marker_dir: None,
+            requires_start_command: false,
+            stop_timeout: None,
             zone: node.zone.clone(),
             client_listen: self.get_address(id, Service::Client),
             peer_listen: self.get_address(id, Service::Peer),
@@ -176,6 +178,7 @@ impl<'a> Layout<'a> {
             checkpoint_models: self.options.checkpoint_models,
             core: self.options.executor_cores.get(index).copied(),
             lease_file: Some(self.options.directory.join(format!("leases/{id}"))),
+            stop_timeout: None,
             tls: self.issue_certificate(id, NodeIdentity::Executor)?,
             limits: LIMITS,
         };

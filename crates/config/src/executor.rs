@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use leasehold_net::rustls::{ClientConfig, ServerConfig};
 use leasehold_net::{ListenerLimits, TlsFiles};
@@ -15,7 +16,8 @@ use crate::checks::{
     check_address, check_limits, check_listen_address, check_name, check_voters, resolve_path,
     resolve_tls_paths, trim_label,
 };
-use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml};
+use crate::environment::expand_variables;
+use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml, optional_duration};
 
 pub const DEFAULT_EXECUTOR_CAPACITY: u32 = 100_000;
 /// Three times the values of 100,000 matches with 50 records of 64 bytes.
@@ -53,6 +55,9 @@ pub struct ExecutorConfig {
     pub core: Option<usize>,
     /// Lets the next process prove that this one is dead, and have its lease expired at once.
     pub lease_file: Option<PathBuf>,
+    /// The longest drain. Without it, a drain waits through any outage of the ledger.
+    #[serde(default, with = "optional_duration")]
+    pub stop_timeout: Option<Duration>,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub limits: ListenerLimits,
@@ -76,6 +81,9 @@ impl ExecutorConfig {
             resolve_path(path, &mut config.key);
             config.lease_file.iter_mut().for_each(|file| resolve_path(path, file));
             resolve_tls_paths(path, &mut config.tls);
+            expand_variables("name", &mut config.name)?;
+            expand_variables("advertised_address", &mut config.advertised_address)?;
+            config.zone.iter_mut().try_for_each(|zone| expand_variables("zone", zone))?;
             trim_label("region", &mut config.region)?;
             trim_label("zone", &mut config.zone)?;
             config.validate()

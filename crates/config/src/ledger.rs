@@ -33,6 +33,13 @@ pub struct LedgerConfig {
     /// Where a voter records that the chain has started. It must be writable, and outlive
     /// `data_dir`. The default is `started`, beside `genesis`.
     pub start_marker_dir: Option<PathBuf>,
+    /// Replaces the start marker: voters with empty disks begin the chain only after
+    /// `leasehold ledger --start-chain`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requires_start_command: bool,
+    /// For how long a voter or an archive keeps serving after SIGTERM, while a stop is not safe.
+    #[serde(default, with = "optional_duration")]
+    pub stop_timeout: Option<Duration>,
     pub client_listen: SocketAddr,
     pub peer_listen: SocketAddr,
     pub http_listen: SocketAddr,
@@ -108,6 +115,9 @@ impl LedgerConfig {
         }
         if self.start_marker_dir.as_ref().is_some_and(|path| path.starts_with(&self.data_dir)) {
             return Err(InvalidKey::new("start_marker_dir", "it must be outside `data_dir`"));
+        }
+        if self.requires_start_command && self.start_marker_dir.is_some() {
+            return Err(InvalidKey::new("start_marker_dir", "it excludes requires_start_command"));
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A relative path in a file is relative to that file's directory. The `load` functions resolve it.
 
 mod checks;
+mod environment;
 mod executor;
 mod genesis;
 mod keys;

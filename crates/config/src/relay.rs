@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::checks::{
     check_address, check_listen_address, check_name, check_voters, resolve_tls_paths,
 };
+use crate::environment::expand_variables;
 use crate::{ConfigError, InvalidKey, load_versioned_toml};
 
 pub const DEFAULT_RELAY_CONNECTIONS: usize = 16_384;
@@ -48,6 +49,8 @@ impl RelayConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         load_versioned_toml(path, |config: &mut Self| {
             resolve_tls_paths(path, &mut config.tls);
+            expand_variables("name", &mut config.name)?;
+            expand_variables("advertised_address", &mut config.advertised_address)?;
             check_name("name", &config.name)?;
             check_listen_address("listen", config.listen, &config.tls)?;
             check_listen_address("http_listen", config.http_listen, &config.tls)?;

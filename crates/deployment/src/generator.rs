@@ -48,6 +48,8 @@ impl Generator<'_> {
             data_dir: service.get_state_directory(),
             genesis: GENESIS_FILE.into(),
             start_marker_dir: None,
+            requires_start_command: false,
+            stop_timeout: None,
             zone: ledger.zone.clone(),
             client_listen: (network.listen, network.client_port).into(),
             peer_listen: (network.listen, network.peer_port).into(),
@@ -117,6 +119,7 @@ impl Generator<'_> {
             checkpoint_models: true,
             core: None,
             lease_file: Some(service.get_state_directory().join("lease")),
+            stop_timeout: None,
             tls: Some(self.write_tls_files(NodeIdentity::Executor, host, &directory)?),
             limits: ListenerLimits::default(),
         };

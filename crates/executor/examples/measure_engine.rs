@@ -77,6 +77,7 @@ impl Harness {
                     divergence_count: 0,
                     lagging_voters: Vec::new(),
                     archive: None,
+                    is_stopping: false,
                     name,
                     index: 0,
                     role,

@@ -215,6 +215,7 @@ impl View {
             // The session's driver adds these.
             lagging_voters: Vec::new(),
             archive: None,
+            is_stopping: false,
         }
     }
 

@@ -1,13 +1,14 @@
 //! The running node, as its servers see it.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use leasehold_config::LedgerConfig;
 use leasehold_ledger_core::{BlockRecord, Command, ConnectionId, View};
 use leasehold_ledger_state::State;
+use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, ChainId, Consistency, Error, Height, NodeIndex, NodeStatus, Parameters, Query, Receipt,
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub responders: Mutex<HashMap<ConnectionId, mpsc::UnboundedSender<LedgerResponse>>>,
     pub validator: Validator,
     pub connection_count: AtomicU64,
+    pub is_stopping: AtomicBool,
     pub limits: AnonymousLimits,
     pub runtimes: Runtimes,
     pub metrics: Metrics,
@@ -65,7 +67,16 @@ impl NodeHandle {
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        NodeStatus { archive: self.find_archive_status(), ..self.get_view().get_status() }
+        let mut status = self.get_view().get_status();
+        self.complete_status(&mut status);
+        status
+    }
+
+    /// Adds what a view does not know.
+    pub(crate) fn complete_status(&self, status: &mut NodeStatus) {
+        status.lagging_voters = self.get_consensus_status().lagging_voters;
+        status.archive = self.find_archive_status();
+        status.is_stopping = self.0.is_stopping.load(Ordering::Relaxed);
     }
 
     pub fn get_consensus_status(&self) -> leasehold_consensus::Status {
@@ -80,6 +91,13 @@ impl NodeHandle {
         };
         let message = if !status.silent_voters.is_empty() {
             format!("recovery waits for the voters at {:?}", list_addresses(&status.silent_voters))
+        } else if status.corrupt_voters.len() == VOTER_COUNT && self.0.config.requires_start_command
+        {
+            format!(
+                "no voter has data of chain {}; if it is new, run `leasehold ledger --start-chain` \
+                 for each voter, and otherwise restore a backup with `leasehold restore`",
+                self.get_chain_id()
+            )
         } else if !status.corrupt_voters.is_empty() {
             format!(
                 "chain {} cannot continue, because the data is corrupt or missing at {:?}; \

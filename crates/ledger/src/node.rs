@@ -30,9 +30,11 @@ use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
 use crate::published_digest::DigestFile;
 use crate::runtimes::Runtimes;
+use crate::safe_stop::SafeStop;
 use crate::scrubber::run_scrubber;
 use crate::sequencer_thread::{Input, SequencerHandle, SequencerThread};
 use crate::start_marker::{check_marker, create_marker};
+use crate::start_permit::{has_permit, wait_for_permit};
 use crate::stores::Stores;
 use crate::validator::{Validator, run_validator};
 
@@ -44,6 +46,13 @@ const COMMAND_QUEUE_LENGTH: usize = 16_384;
 /// A leader that cannot hand over in this time stops anyway, and its peers elect another.
 const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Why a node has ended without an error.
+pub enum Exit {
+    Stopped,
+    /// It has been permitted to begin its chain, which only a new process does.
+    Restart,
+}
+
 /// Runs a node until SIGTERM or SIGINT, or until its disk or its log cannot be used. The caller
 /// must then exit the process, which is faster than freeing the state.
 ///
@@ -51,7 +60,7 @@ const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 pub fn run_ledger(
     mut config: LedgerConfig,
     required_poll_answers: Option<usize>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Exit> {
     let [client_limiter, http_limiter] = config.limits.share_open_file_limit(
         PEER_DESCRIPTORS
             + leasehold_store::MAX_OPEN_FILES
@@ -59,7 +68,10 @@ pub fn run_ledger(
     );
     config.limits = client_limiter.get_limits();
     let genesis = config.load_genesis()?;
-    let has_chain_started = check_marker(&config, genesis.chain_id)?;
+    let has_chain_started = match config.requires_start_command {
+        true => !config.is_replica() && !has_permit(&config),
+        false => check_marker(&config, genesis.chain_id)?,
+    };
     check_active_version(&config.data_dir)?;
     let (mut storage, snapshot) = Storage::open_with_retention(
         &config.data_dir,
@@ -140,6 +152,7 @@ pub fn run_ledger(
         responders: Mutex::default(),
         validator,
         connection_count: 0.into(),
+        is_stopping: false.into(),
         limits: AnonymousLimits::new(client_thread_count),
         runtimes: Runtimes {
             leases: lease_runtime.handle().clone(),
@@ -168,12 +181,14 @@ pub fn run_ledger(
     }
     retain_unarchived_log(node.clone())?;
     client_runtime.spawn(accept_clients(node.clone(), listener));
-    client_runtime.spawn(create_marker(node.clone()));
+    if !node.get_config().requires_start_command {
+        client_runtime.spawn(create_marker(node.clone()));
+    }
     client_runtime.spawn(record_active_version(node.clone()));
     client_runtime.spawn(record_principals(node.clone()));
     let _http_runtime = start_http_server(node.clone(), http_limiter)?;
 
-    let result = client_runtime.block_on(wait_for_shutdown(&node, failure));
+    let result = client_runtime.block_on(wait_for_shutdown(&node, failure, has_chain_started));
     node.0.replication.stop();
     result
 }
@@ -201,13 +216,33 @@ fn configure_replication(config: &LedgerConfig, genesis: &GenesisFile) -> Replic
 async fn wait_for_shutdown(
     node: &NodeHandle,
     failure: oneshot::Receiver<anyhow::Error>,
-) -> anyhow::Result<()> {
+    has_chain_started: bool,
+) -> anyhow::Result<Exit> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut wait_for_signal = async || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    let safe_stop = SafeStop::prepare(node)?;
+    let wait_for_stop = async {
+        wait_for_signal().await;
+        let Some(safe_stop) = safe_stop else { return };
+        tokio::select! {
+            () = safe_stop.wait_until_safe() => {}
+            () = wait_for_signal() => {}
+        }
+    };
     tokio::select! {
         error = failure => return Err(error.context("the sequencer panicked")?),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = wait_for_permit(node, !has_chain_started) => {
+            // A new process would not know of the signal.
+            let is_stopping = node.get_status().is_stopping;
+            return Ok(if is_stopping { Exit::Stopped } else { Exit::Restart });
+        }
+        () = wait_for_stop => {}
     }
     tracing::info!("stopping");
     if node.get_view().leading_term.is_some() {
@@ -215,5 +250,5 @@ async fn wait_for_shutdown(
         let transfer = node.wait_for_view(|view| view.leading_term.is_none());
         drop(tokio::time::timeout(LEADERSHIP_TRANSFER_TIMEOUT, transfer).await);
     }
-    Ok(())
+    Ok(Exit::Stopped)
 }

@@ -84,10 +84,7 @@ impl SessionDriver {
         }
         let metrics = &self.node.0.metrics;
         match &mut response {
-            LedgerResponse::Status { status, .. } => {
-                status.lagging_voters = self.node.get_consensus_status().lagging_voters;
-                status.archive = self.node.find_archive_status();
-            }
+            LedgerResponse::Status { status, .. } => self.node.complete_status(status),
             LedgerResponse::Answer { .. } => drop(metrics.answers.inc()),
             LedgerResponse::Refused { error, .. } => {
                 metrics.refusals.get_or_create(&[("code", error.get_code())]).inc();

@@ -31,9 +31,12 @@ pub fn set_affinity(_thread_id: u32, _cores: &[usize]) -> io::Result<()> {
     Err(io::Error::other("only Linux supports pinning"))
 }
 
-/// Returns the `number`th core that this process may use, if it has that many.
+/// Returns the `number`th core that this process may use, if it has that many. Returns `None`
+/// if a CPU quota is below those cores, because other containers would then choose the same one.
 pub fn find_core(number: NonZeroU16) -> Option<usize> {
-    list_cores().get(usize::from(number.get() - 1)).copied()
+    let cores = list_cores();
+    let has_all = std::thread::available_parallelism().ok()?.get() >= cores.len();
+    cores.get(usize::from(number.get() - 1)).copied().filter(|_| has_all)
 }
 
 /// Threads that start later inherit the affinity.

@@ -13,7 +13,8 @@ pub use clock::{read_clock, read_thread_clock};
 pub use cores::{find_core, list_cores, pin_to_core, reserve_cores, set_affinity};
 pub use file_owner::run_as_directory_owner;
 pub use process::{
-    block_output_signals, create_node_command, exit_with_parent, raise_open_file_limit,
+    block_output_signals, create_node_command, exit_on_unhandled_signals, exit_with_parent,
+    raise_open_file_limit, restart_process,
 };
 pub use read_errors::is_unreadable_data;
 pub use scheduling::{mark_background, mark_interactive};

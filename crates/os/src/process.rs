@@ -32,6 +32,37 @@ pub fn exit_with_parent() -> io::Result<()> {
     Ok(())
 }
 
+/// Replaces this process with a new run of its command. Returns only after a failure.
+pub fn restart_process() -> io::Error {
+    match std::env::current_exe() {
+        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
+}
+
+/// Makes SIGTERM and SIGINT end process 1, the first of a container, until it installs handlers.
+/// The kernel would discard them, and a node that was loading would run until its grace period ends.
+#[expect(unsafe_code, reason = "rustix does not wrap sigaction")]
+pub fn exit_on_unhandled_signals() {
+    extern "C" fn handle_signal(signal: libc::c_int) {
+        // SAFETY: all zeros are a valid `sigaction`, and both functions are async-signal-safe.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            // Tokio's handler, which also calls the one that it has replaced, has this flag.
+            if action.sa_flags & libc::SA_SIGINFO == 0 {
+                libc::_exit(128 + signal);
+            }
+        }
+    }
+    if std::process::id() == 1 {
+        for signal in [libc::SIGTERM, libc::SIGINT] {
+            // SAFETY: the handler has the expected signature, and is async-signal-safe.
+            unsafe { libc::signal(signal, handle_signal as *const () as libc::sighandler_t) };
+        }
+    }
+}
+
 /// Raises the soft limit to the hard one. The usual 1,024 is far below a node's connections.
 pub fn raise_open_file_limit() {
     let mut limit = rustix::process::getrlimit(Resource::Nofile);

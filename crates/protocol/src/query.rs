@@ -242,4 +242,6 @@ pub struct NodeStatus {
     pub lagging_voters: Vec<NodeIndex>,
     /// Only an archive has it.
     pub archive: Option<crate::ArchiveStatus>,
+    /// The node has been told to stop, and serves until that is safe.
+    pub is_stopping: bool,
 }

@@ -1,5 +1,7 @@
 //! A connection to one chosen ledger node or relay, with one request at a time and no retries.
 
+mod safety;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -10,6 +12,8 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{Answer, ChainId, Consistency, NodeStatus, Query};
 use tokio::io::{ReadHalf, WriteHalf};
+
+pub use self::safety::*;
 
 pub struct NodeConnection {
     reader: FrameReader<ReadHalf<Stream>>,

@@ -10,6 +10,7 @@ use leasehold_client::{NodeChoice, ReadOptions};
 use leasehold_ledger_state::LATE_RENEWAL_BLOCKS;
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Agreement, Answer, Consistency, Height, NodeIndex, NodeRole, Query};
+use leasehold_rpc::{can_stop_archive, can_stop_voter};
 use serde::Serialize;
 
 use super::Context;
@@ -21,8 +22,6 @@ use super::relays::{Relay, format_relays, read_relays};
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// For any node's answer. It covers a name lookup with two silent name servers.
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
-/// A voter that is further behind the leader does not count as current.
-const MAX_LAG_BLOCKS: u64 = 3;
 
 #[derive(Args)]
 pub struct StatusArguments {
@@ -148,17 +147,14 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
             groups = infos.iter().map(Group::from).collect();
         }
     }
-    let lagging_voters: Vec<_> =
-        results.iter().flatten().flat_map(|status| status.lagging_voters.clone()).collect();
+    let reports = Vec::from_iter(results.into_iter().map(|result| result.ok()));
     let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
         address,
         reachable: statuses[index].is_some(),
         safe_to_restart: match index.checked_sub(first_archive) {
-            Some(index) => can_stop_archive(index, &statuses[first_archive..]),
+            Some(index) => can_stop_archive(index, &reports[first_archive..]),
             None if index >= VOTER_COUNT => true,
-            None => active_leader.is_some_and(|leader| {
-                are_other_voters_current(index, &statuses, leader, &lagging_voters)
-            }),
+            None => can_stop_voter(index, &reports),
         },
         status: statuses[index].clone(),
     });
@@ -186,33 +182,6 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         groups,
         quotas,
     })
-}
-
-/// With all four, the ledger survives one more failure during the restart.
-fn are_other_voters_current(
-    index: usize,
-    statuses: &[Option<Status>],
-    leader: &Status,
-    lagging_voters: &[NodeIndex],
-) -> bool {
-    let is_current = |status: &Status| {
-        status.role != NodeRole::Recovering
-            && !lagging_voters.contains(&status.index)
-            && (status.height != leader.height || status.state_hash == leader.state_hash)
-            && status.leader == Some(leader.index)
-            && status.height + MAX_LAG_BLOCKS >= leader.height
-    };
-    (0..VOTER_COUNT).all(|other| other == index || statuses[other].as_ref().is_some_and(is_current))
-}
-
-/// Whether its consumers can continue on another archive. A single archive has no safer time.
-fn can_stop_archive(index: usize, archives: &[Option<Status>]) -> bool {
-    let get_served_height = |index: usize| {
-        archives[index].as_ref()?.archive.filter(|archive| archive.is_serving)?.height
-    };
-    let Some(height) = get_served_height(index).filter(|_| archives.len() > 1) else { return true };
-    let others = (0..archives.len()).filter(|&other| other != index);
-    others.filter_map(get_served_height).any(|other| other + MAX_LAG_BLOCKS >= height)
 }
 
 /// Whether the other executors have capacity for the delegations of those that stop.
@@ -373,54 +342,6 @@ fn format_status(cluster: &ClusterStatus) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn create_status(index: NodeIndex) -> Status {
-        Status {
-            name: format!("ledger-{index}"),
-            index,
-            role: if index == 0 { NodeRole::Leader } else { NodeRole::Follower },
-            leader: Some(0),
-            term: 1,
-            height: 10,
-            state_hash: String::new(),
-            agreement: Agreement::Agreed,
-            divergence_count: 0,
-            zone: None,
-            archive: None,
-        }
-    }
-
-    #[test]
-    fn stops_an_archive_only_while_another_is_current() {
-        let create_archive = |is_serving, height| {
-            let archive = leasehold_protocol::ArchiveStatus {
-                is_serving,
-                height: Some(Height(height)),
-                ..Default::default()
-            };
-            Some(Status { archive: Some(archive.into()), ..create_status(0) })
-        };
-        let can_stop_beside = |other| can_stop_archive(0, &[create_archive(true, 10), other]);
-        assert!(can_stop_beside(create_archive(true, 10 - MAX_LAG_BLOCKS)));
-        assert!(!can_stop_beside(create_archive(true, 9 - MAX_LAG_BLOCKS)));
-        assert!(!can_stop_beside(create_archive(false, 10)));
-        assert!(!can_stop_beside(None));
-        assert!(can_stop_archive(0, &[create_archive(false, 10), None]));
-        assert!(can_stop_archive(0, &[create_archive(true, 10)]));
-    }
-
-    #[test]
-    fn counts_no_lagging_voter_as_current_although_it_has_the_leaders_height() {
-        let statuses = [0, 1, 2, 3, 4].map(|index| Some(create_status(index)));
-        let list_safety = |lagging_voters: &[NodeIndex]| {
-            [0, 1, 2, 3, 4].map(|index| {
-                are_other_voters_current(index, &statuses, &create_status(0), lagging_voters)
-            })
-        };
-        assert_eq!(list_safety(&[]), [true; 5]);
-        assert_eq!(list_safety(&[3]), [false, false, false, true, false]);
-        assert_eq!(list_safety(&[3, 4]), [false; 5]);
-    }
 
     #[test]
     fn counts_no_capacity_of_an_executor_whose_renewal_is_late() {

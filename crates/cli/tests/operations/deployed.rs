@@ -15,19 +15,19 @@ use tempfile::TempDir;
 
 use crate::{BINARY, assert_failure, run_leasehold, wait_until};
 
-const VOTERS: [&str; 5] = ["ledger-1", "ledger-2", "ledger-3", "ledger-4", "ledger-5"];
+pub const VOTERS: [&str; 5] = ["ledger-1", "ledger-2", "ledger-3", "ledger-4", "ledger-5"];
 const ADMIN: &str = "--profile deployment/profiles/admin/profile.toml";
-const SHOP: &str = "--profile deployment/profiles/shop/profile.toml";
+pub const SHOP: &str = "--profile deployment/profiles/shop/profile.toml";
 
-struct Deployment {
+pub struct Deployment {
     directory: TempDir,
     /// The first three octets. The voters are hosts 1 to 5, and the replica and executor host 6.
     network: String,
-    processes: Vec<Child>,
+    pub processes: Vec<Child>,
 }
 
 impl Deployment {
-    fn create() -> Result<Self> {
+    pub fn create() -> Result<Self> {
         let network = format!("127.{}.{}", rand::random_range(3..255), rand::random::<u8>());
         let deployment = Self { directory: TempDir::new()?, network, processes: Vec::new() };
         deployment.write_host_list("", r#"["item/", "offer/"]"#)?;
@@ -49,7 +49,7 @@ impl Deployment {
         Ok(fs::write(self.get_path().join("hosts.toml"), text)?)
     }
 
-    fn get_path(&self) -> &Path {
+    pub fn get_path(&self) -> &Path {
         self.directory.path()
     }
 
@@ -58,12 +58,12 @@ impl Deployment {
     }
 
     #[track_caller]
-    fn run_command(&self, arguments: &str) -> String {
+    pub fn run_command(&self, arguments: &str) -> String {
         run_leasehold(self.get_path(), arguments).expect(arguments)
     }
 
     /// Makes the node listen on its own host's address only, and keeps its data in the directory.
-    fn load_ledger_config(&self, node: &str) -> Result<LedgerConfig> {
+    pub fn load_ledger_config(&self, node: &str) -> Result<LedgerConfig> {
         let mut config = LedgerConfig::load(&self.get_node_file(node, "node.toml"))?;
         let host = format!("{}.{}", self.network, config.index + 1).parse()?;
         for address in [&mut config.client_listen, &mut config.peer_listen, &mut config.http_listen]
@@ -74,7 +74,7 @@ impl Deployment {
         Ok(config)
     }
 
-    fn start_node(
+    pub fn start_node(
         &mut self,
         subcommand: &str,
         node: &str,
@@ -96,7 +96,7 @@ impl Deployment {
         Ok(())
     }
 
-    fn load_executor_config(&self) -> Result<ExecutorConfig> {
+    pub fn load_executor_config(&self) -> Result<ExecutorConfig> {
         let mut config = ExecutorConfig::load(&self.get_node_file("games", "node.toml"))?;
         let host = format!("{}.6", self.network).parse()?;
         config.listen.set_ip(host);
@@ -108,7 +108,7 @@ impl Deployment {
         self.start_node("executor", "games", &self.load_executor_config()?)
     }
 
-    fn kill_nodes(&mut self) {
+    pub fn kill_nodes(&mut self) {
         for mut process in self.processes.drain(..) {
             drop((process.kill(), process.wait()));
         }

@@ -3,6 +3,7 @@
 
 mod commands;
 mod compatibility;
+mod containers;
 mod deployed;
 mod dev;
 mod init;

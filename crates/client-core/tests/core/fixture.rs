@@ -347,6 +347,7 @@ impl Fixture {
                     divergence_count: 0,
                     lagging_voters: Vec::new(),
                     archive: None,
+                    is_stopping: false,
                 };
                 LedgerResponse::Status { id, status }
             }

@@ -299,6 +299,9 @@ impl Engine {
         if self.lease.is_drained() {
             self.standby.groups.confirm_drain();
         }
+        if self.is_drain_expedited {
+            return self.delegations.request_moves(u64::MAX, |_| true);
+        }
         let switching = self.standby.groups.list_switching_gates(self.feed.get_height());
         let is_switching = |gate: Option<_>| gate.is_some_and(|gate| switching.contains(&gate));
         self.delegations

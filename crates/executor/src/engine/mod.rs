@@ -144,6 +144,7 @@ pub struct Engine {
     transition: Transition,
     counters: Counters,
     utilization: UtilizationMeter,
+    is_drain_expedited: bool,
     /// Receipts are public, so a transaction ID with a predictable nonce would confirm a guess of
     /// the private values in a commit or a model.
     nonce_generator: StdRng,
@@ -171,6 +172,7 @@ impl Engine {
             transition: Transition::default(),
             counters: Counters::default(),
             utilization: UtilizationMeter::default(),
+            is_drain_expedited: false,
             nonce_generator: match config.is_simulated {
                 true => StdRng::seed_from_u64(config.seed),
                 false => StdRng::from_os_rng(),
@@ -473,6 +475,13 @@ impl Engine {
     pub fn start_drain(&mut self) {
         self.lease.start_drain();
         self.feed.start_drain();
+        self.request_moves();
+    }
+
+    /// Moves the remaining delegations of a drain at once, without waiting for switches or for the
+    /// links of other executors. That pauses them for longer, and rolls nothing back.
+    pub fn expedite_drain(&mut self) {
+        self.is_drain_expedited = true;
         self.request_moves();
     }
 

@@ -27,6 +27,7 @@ use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
 use super::output_throttle::OutputThrottle;
 use super::process::HugePagePolicy;
+use super::stop_timer::StopTimer;
 use super::streams::Streams;
 use super::trainer::Trainer;
 use super::write_thread::{Write, WriteThread};
@@ -86,6 +87,7 @@ pub(super) struct EventLoop {
     events: mpsc::Receiver<Event>,
     /// The direct signals, and the forwarded ones.
     signal_counts: [u32; 2],
+    stop_timer: StopTimer,
     huge_pages: HugePagePolicy,
     /// The start of the busy time that the engine has not been told of.
     busy_since: Time,
@@ -135,6 +137,7 @@ impl EventLoop {
             write_thread,
             events,
             signal_counts: [0; 2],
+            stop_timer: StopTimer::new(config.stop_timeout),
             huge_pages,
             busy_since: read_clock(),
             wake_time: Time::ZERO,
@@ -159,6 +162,7 @@ impl EventLoop {
             if let Some(error) = self.context.engine.get_version_error() {
                 return Err(io::Error::other(error.clone()));
             }
+            self.stop_timer.check_drain(&mut self.context.engine, self.context.now)?;
             self.run_round(&mut events, Time::MAX)?;
             trainer.exchange_work(&mut self.context.engine);
             compiler.exchange_work(&mut self.context.engine);
@@ -489,6 +493,7 @@ impl EventLoop {
             Event::Signal { is_forwarded } => {
                 tracing::info!("draining; a second signal exits at once");
                 self.signal_counts[usize::from(is_forwarded)] += 1;
+                self.stop_timer.start_timer(*now);
                 engine.start_drain();
             }
         }

@@ -17,6 +17,7 @@ mod mismatches;
 mod output_throttle;
 mod process;
 mod status_sampler;
+mod stop_timer;
 mod streams;
 mod trainer;
 mod write_thread;

@@ -379,6 +379,7 @@ impl Fixture {
                     divergence_count: 0,
                     lagging_voters: Vec::new(),
                     archive: None,
+                    is_stopping: false,
                     name: node.to_string(),
                     index: node,
                     role: if node == self.leader { NodeRole::Leader } else { NodeRole::Follower },

@@ -163,6 +163,26 @@ fn drains_a_primary_without_a_pause_or_a_gap_in_the_protection() {
 }
 
 #[test]
+fn expedites_a_drain_at_any_step_of_its_switch_without_a_rollback() {
+    for step_count in 0..3 * STEPS_PER_BLOCK {
+        let mut game = Game::start(3);
+        game.run_steps(STEPS_PER_BLOCK);
+        game.cluster.executors[PRIMARY].engine.start_drain();
+        game.run_steps(step_count);
+        game.cluster.executors[PRIMARY].engine.expedite_drain();
+        game.cluster.run_blocks(10);
+        assert!(game.cluster.executors[PRIMARY].engine.is_drained(), "step {step_count}");
+        let value = u64::from_le_bytes(game.cluster.read_value().unwrap().try_into().unwrap());
+        assert!(value >= game.applied_count, "step {step_count}");
+        let end = crate::checkpoints::get_end_reason(&game.cluster.executors[0], game.assignment);
+        assert!(
+            end == Some((EndReason::Moved, false)) || end.is_none() && step_count > 0,
+            "{end:?}"
+        );
+    }
+}
+
+#[test]
 fn replaces_a_draining_standby_without_a_gap_in_the_protection() {
     let mut game = Game::start(3);
     let standby = game.get_executors().1.unwrap();

@@ -179,3 +179,17 @@ pub(super) async fn check_readiness(State(server): Shared) -> ApiResult<&'static
     server.run_query(None, protocol::Query::Parameters).await?;
     Ok("ready\n")
 }
+
+/// Checks that this node is ready, and that the ledger can rely on it while another node restarts
+#[utoipa::path(get, path = "/readyz/current", tag = "node",
+    responses((status = OK, description = "It is current", body = String)))]
+pub(super) async fn check_currency(server: Shared) -> ApiResult<&'static str> {
+    check_readiness(server.clone()).await?;
+    let status = server.node.get_status();
+    if status.lagging_voters.contains(&status.index) {
+        return Err(Error::Unavailable("this voter has not synced the log".to_owned()).into());
+    } else if status.agreement != protocol::Agreement::Agreed {
+        return Err(Error::Unavailable("no three voters have this state".to_owned()).into());
+    }
+    Ok("current\n")
+}

@@ -119,6 +119,7 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(voters::list_voters))
         .routes(routes!(chain::check_health))
         .routes(routes!(chain::check_readiness))
+        .routes(routes!(chain::check_currency))
         .routes(routes!(metrics::get_metrics))
         .route("/v1/socket", get(socket::open_socket))
         .split_for_parts();

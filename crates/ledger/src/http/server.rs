@@ -135,7 +135,7 @@ impl Server {
     }
 
     pub fn get_recovered_height(&self) -> Result<Height, Error> {
-        let status = self.node.get_status();
+        let status = self.node.get_view().get_status();
         match status.role {
             NodeRole::Recovering => Err((self.node.find_recovery_error())
                 .unwrap_or_else(|| Error::Unavailable("this node is recovering".to_owned()))),

@@ -164,7 +164,7 @@ impl Backend {
                 let status = NodeStatus {
                     name: String::new(), index, role: NodeRole::Leader, leader: Some(index), term: 1,
                     height: self.get_height(), state_hash: StateHash([0; 16]), agreement: Agreement::Agreed,
-                    divergence_count: 0, lagging_voters: Vec::new(), archive: None,
+                    divergence_count: 0, lagging_voters: Vec::new(), archive: None, is_stopping: false,
                 };
                 link.send_encoding(encode_value(&LedgerResponse::Status { id, status }));
             }

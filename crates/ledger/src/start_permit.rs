@@ -1,0 +1,59 @@
+//! With `requires_start_command`, voters with empty disks begin a chain only when told to.
+//!
+//! That replaces the start marker where no writable directory outlives the data. The permit is a
+//! file in the data directory, so a voter that loses its disk loses the permit too.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use leasehold_config::{LAST_PRINCIPALS_FILE, LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
+
+use crate::NodeHandle;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+fn get_permit_path(config: &LedgerConfig) -> PathBuf {
+    config.data_dir.join("start-permit")
+}
+
+pub(crate) fn has_permit(config: &LedgerConfig) -> bool {
+    get_permit_path(config).exists()
+}
+
+/// Lets the voter begin its chain, which takes all five. The voter may be running.
+pub fn permit_chain_start(config: &LedgerConfig) -> anyhow::Result<()> {
+    let name = &config.name;
+    ensure!(
+        config.requires_start_command && !config.is_replica(),
+        "{name} is not a voter with requires_start_command, so it needs no command"
+    );
+    ensure!(
+        !config.data_dir.join(LAST_PRINCIPALS_FILE).exists(),
+        "the chain has started: {name} has its blocks"
+    );
+    let path = get_permit_path(config);
+    write_durable_file(&path, &[], PUBLIC_FILE_MODE)
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Returns if the voter gets a permit that it can use, for which it must start again. Removes the
+/// permit once an entry has committed.
+pub(crate) async fn wait_for_permit(node: &NodeHandle, had_permit: bool) {
+    let config = node.get_config();
+    if config.requires_start_command && !config.is_replica() {
+        while node.get_view().position.index == 0 {
+            if !had_permit && has_permit(config) {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        if has_permit(config)
+            && let Err(error) = fs::remove_file(get_permit_path(config))
+        {
+            tracing::error!(%error, "cannot remove start-permit from data_dir");
+        }
+    }
+    std::future::pending().await
+}
