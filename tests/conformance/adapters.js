@@ -10,10 +10,19 @@ const resolvePath = (path) => fileURLToPath(new URL(path, import.meta.url));
 
 export const BINARY = process.env.LEASEHOLD_BINARY ?? resolvePath("../../target/debug/leasehold");
 
+const LIBRARY_NAME = `libleasehold_ffi.${process.platform === "darwin" ? "dylib" : "so"}`;
+
 const COMMANDS = {
   rust: [join(dirname(BINARY), "leasehold-conformance")],
   typescript: [process.execPath, resolvePath("typescript.js")],
   csharp: ["dotnet", resolvePath("csharp/bin/Debug/net8.0/Conformance.dll")],
+  python: ["python3", resolvePath("python.py")],
+};
+
+const ENVIRONMENT = {
+  LEASEHOLD_LIBRARY: join(dirname(BINARY), LIBRARY_NAME),
+  ...process.env,
+  PYTHONPATH: resolvePath("../../clients/python/src"),
 };
 
 /** The SDKs under test. `LEASEHOLD_SDKS=rust,typescript` selects some. */
@@ -24,6 +33,7 @@ export async function startAdapter(context, sdk, profilePath) {
   const [program, ...programArguments] = COMMANDS[sdk];
   const child = spawn(program, [...programArguments, profilePath], {
     stdio: ["pipe", "pipe", "inherit"],
+    env: ENVIRONMENT,
   });
   await once(child, "spawn");
   context.after(() => child.kill());

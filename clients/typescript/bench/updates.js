@@ -1,8 +1,10 @@
 // Prints a subscriber's processor time per update. A child process writes 51 records of 31 bytes in
 // each tick of each match, at 10 ticks a second.
-// Usage: node bench/updates.js [MATCH_COUNT] [DURATION_S]
+// Usage: node bench/updates.js [MATCH_COUNT] [DURATION_S] [COMMAND...]
+// COMMAND is the subscriber of another SDK. It gets the profile, the warm-up and the duration as
+// arguments, and one token per line as input.
 
-import { fork } from "node:child_process";
+import { fork, spawn } from "node:child_process";
 import { randomFillSync } from "node:crypto";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -30,11 +32,7 @@ async function writeTicks(profilePath) {
   }
 }
 
-if (process.send) await writeTicks(process.argv[4]);
-const { cluster, client, stop } = await startFixture();
-const writer = fork(new URL(import.meta.url), [matchCount, durationS, cluster.profilePath]);
-try {
-  const [tokens] = await once(writer, "message");
+async function measureUpdates(client, tokens) {
   let updateCount = 0;
   for (const match of await Promise.all(
     tokens.map((token) => client.join(token, { subscribe: true })),
@@ -46,6 +44,20 @@ try {
   const { user, system } = process.cpuUsage(startUsage);
   const count = updateCount - startCount;
   console.log(`${count} updates, ${((user + system) / count).toFixed(1)} µs each`);
+}
+
+if (process.send) await writeTicks(process.argv[4]);
+const { cluster, client, stop } = await startFixture();
+const writer = fork(new URL(import.meta.url), [matchCount, durationS, cluster.profilePath]);
+try {
+  const [tokens] = await once(writer, "message");
+  const [program, ...options] = process.argv.slice(4);
+  if (program) {
+    const stdio = ["pipe", "inherit", "inherit"];
+    const child = spawn(program, [...options, cluster.profilePath, WARMUP_S, durationS], { stdio });
+    child.stdin.end(tokens.join("\n"));
+    [process.exitCode] = await once(child, "exit");
+  } else await measureUpdates(client, tokens);
 } finally {
   writer.kill();
   await stop();

@@ -75,6 +75,12 @@ pub fn create_handle_call(
             handle.detach();
             Ok(())
         }),
+        // TypeScript has no cancellation.
+        #[cfg(not(target_family = "wasm"))]
+        "disown" => to_call(async move {
+            handle.disown();
+            Ok(())
+        }),
         "issue_token" => {
             let slot = arguments.take("slot")?;
             let options = read_token_options(arguments)?;
