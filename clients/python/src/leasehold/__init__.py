@@ -37,6 +37,7 @@ from ._options import (
     TokenRule,
 )
 from ._pending import Applied, Committed
+from ._recording import RecordingFrame
 from ._records import CreditHold, Records, RecordTable, State
 from ._results import Change, ChangeBatch, DelegationInfo, OutcomeEntry, WatchBlock
 from ._stream import Stream
@@ -71,6 +72,7 @@ __all__ = [
     "Payment",
     "PresenceEvent",
     "RecordTable",
+    "RecordingFrame",
     "Records",
     "RefusedError",
     "Remainder",

@@ -12,6 +12,7 @@ from ._driver import CLIENT_TARGET, Driver
 from ._errors import LeaseholdError, OutcomeUnknownError, create_invalid_error
 from ._handle_state import HandleState
 from ._options import DelegateOptions, HandleOptions, convert_options
+from ._recording import FrameDecoder, RecordingFrame
 from ._records import Records
 from ._results import Change, ChangeBatch, DelegationInfo, OutcomeEntry, WatchBlock
 from ._stream import Stream
@@ -133,6 +134,26 @@ class Client:
                 yield change
             if (after_height := page["next_after"]) is None:
                 return
+
+    def read_recording(
+        self,
+        name: str = "",
+        *,
+        token: str | None = None,
+        follow: bool = False,
+        from_latest: bool = False,
+    ) -> Stream[RecordingFrame]:
+        """Yields the start and every committed transaction of a delegation that has `record`.
+
+        Args:
+            name: It may be empty with a token.
+            token: Reads as its holder, in place of the client's key or token.
+            follow: Waits for later transactions until the name has an outcome.
+            from_latest: Begins with the last state that the reader may see.
+        """
+        arguments = {"name": name, "token": token, "follow": follow, "from_latest": from_latest}
+        arguments["pack_updates"] = True
+        return Stream(self._driver, "read_recording", arguments, FrameDecoder().read_frame)
 
     async def delegate(self, name: str, **options: Unpack[DelegateOptions]) -> Delegation:
         """Locks the keys and opens a handle. It is idempotent on `name`, so a retry charges no fee."""

@@ -178,6 +178,8 @@ class DelegateOptions(HandleOptions, total=False):
     """Has the ledger start a successor when the executor's lease expires, with no writer between."""
     recovery_timeout_s: float | None
     """How long after a revert the executor may take to commit. 0 by default, or 8 s with a standby."""
+    record: bool
+    """Has the archives store every committed transaction, for `Client.read_recording`."""
     duration_s: float | None
     """30 minutes by default."""
     checkpoint_interval_s: float | None
