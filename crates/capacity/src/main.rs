@@ -4,12 +4,14 @@
 mod bare;
 mod exhausting_programs;
 mod failover;
+mod fan_out;
 mod feed;
 mod isolation;
 mod load;
 mod operations;
 mod probe;
 mod program_isolation;
+mod reads;
 mod relay;
 mod valkey_cluster;
 mod workload;
@@ -79,6 +81,8 @@ enum Command {
     Feed(feed::FeedOptions),
     /// Compare the cost of a relay's delivery with that of a bare `send` instead.
     Relay(relay::RelayOptions),
+    /// Measure the cost of HTTP reads and of watchers on a ledger node instead.
+    Reads(reads::ReadOptions),
     /// Run the bare server.
     BareServer { address: SocketAddr, match_count: usize },
 }
@@ -157,6 +161,9 @@ fn main() -> Result<()> {
         }
         Some(Command::Relay(options)) => {
             options.print_comparison(&arguments.probe.leasehold.canonicalize()?)
+        }
+        Some(Command::Reads(options)) => {
+            options.print_costs(&arguments.probe.leasehold.canonicalize()?)
         }
         Some(Command::Operations) => {
             operations::time_operations(&arguments.probe.leasehold.canonicalize()?)
