@@ -11,6 +11,7 @@ mod delegation;
 mod error;
 mod quota;
 mod record;
+mod record_json;
 mod transaction;
 
 pub use activity::*;
@@ -21,4 +22,5 @@ pub use delegation::*;
 pub use error::*;
 pub use quota::*;
 pub use record::*;
+pub use record_json::{append_records_response, compute_max_json_bytes};
 pub use transaction::*;

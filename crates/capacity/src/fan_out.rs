@@ -13,6 +13,7 @@ use leasehold_protocol::wire::{append_frame, take_frame};
 use mio::{Events, Interest, Poll, Token};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const RECEIVE_INTERVAL: Duration = Duration::from_millis(10);
 pub const TICK_COUNT: u32 = 100;
 /// For each receiving thread, and for each thread of the bare sender.
 const CONNECTIONS_PER_THREAD: usize = 512;
@@ -53,7 +54,9 @@ fn count_frames(sockets: Vec<TcpStream>, totals: &Totals) -> Result<()> {
         connections.push((socket, Vec::new()));
     }
     loop {
-        poll.poll(&mut events, None)?;
+        // A receiver that waits in `poll` would charge its wake-up to the sender.
+        thread::sleep(RECEIVE_INTERVAL);
+        poll.poll(&mut events, Some(Duration::ZERO))?;
         for event in &events {
             if event.is_read_closed() {
                 return Ok(());

@@ -6,6 +6,7 @@
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -42,16 +43,29 @@ pub struct ReadOptions {
     /// The duration of each measurement.
     #[arg(long, default_value_t = 8)]
     seconds: u64,
+    /// Confine the follower to this core. Otherwise its threads also spend time on waking each other.
+    #[arg(long)]
+    core: Option<usize>,
 }
 
 struct Follower<'a> {
     cluster: &'a Cluster,
     node: NodeId,
+    core: Option<usize>,
     /// The share of a core that its blocks take.
     base_load: f64,
 }
 
 impl Follower<'_> {
+    fn pin_threads(&self) -> Result<()> {
+        let Some(core) = self.core else { return Ok(()) };
+        let pid = self.cluster.get_pid(self.node).context("the follower has exited")?;
+        let output =
+            Command::new("taskset").args(["-apc", &core.to_string(), &pid.to_string()]).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
     fn measure_time<T>(&self, run: impl FnOnce() -> T) -> (Duration, T) {
         let read_cpu_time = || self.cluster.get_usage(self.node).cpu_time;
         let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
@@ -83,7 +97,8 @@ impl ReadOptions {
         let starts = (0..self.matches).map(|index| start_match(&client, index));
         let numbers = runtime.block_on(try_join_all(starts))?;
         let node = runtime.block_on(find_follower(&cluster))?;
-        let mut follower = Follower { cluster: &cluster, node, base_load: 0.0 };
+        let mut follower = Follower { cluster: &cluster, node, core: self.core, base_load: 0.0 };
+        follower.pin_threads()?;
         let (base_time, ()) = follower.measure_time(|| thread::sleep(self.get_duration()));
         follower.base_load = base_time.div_duration_f64(self.get_duration());
 
@@ -191,6 +206,7 @@ impl ReadOptions {
         let sockets =
             numbers.iter().cycle().take(self.watchers).map(connect).collect::<Result<_, _>>()?;
         let (totals, receivers) = start_receivers(sockets);
+        follower.pin_threads()?;
         thread::sleep(WATCH_WARM_UP);
         let start_counts = totals.read_counts();
         let (time, ()) = follower.measure_time(|| thread::sleep(self.get_duration()));

@@ -5,6 +5,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use bytes::Bytes;
@@ -20,7 +21,6 @@ pub(super) struct Caller {
     token: Option<Bytes>,
 }
 
-/// A header that holds no token of the ledger may be meant for a proxy, and is ignored.
 impl FromRequestParts<Arc<Server>> for Caller {
     type Rejection = Infallible;
 
@@ -28,11 +28,7 @@ impl FromRequestParts<Arc<Server>> for Caller {
         parts: &mut Parts,
         server: &Arc<Server>,
     ) -> Result<Self, Infallible> {
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let token = (header.and_then(|text| text.split_once(' ')))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .and_then(|(_, text)| parse_token(text.as_bytes()).ok());
-        Ok(Self { server: server.clone(), token })
+        Ok(Self::new(server, &parts.headers))
     }
 }
 
@@ -45,6 +41,15 @@ impl Deref for Caller {
 }
 
 impl Caller {
+    /// A header that holds no token of the ledger may be meant for a proxy, and is ignored.
+    pub fn new(server: &Arc<Server>, headers: &HeaderMap) -> Self {
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let token = (header.and_then(|text| text.split_once(' ')))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .and_then(|(_, text)| parse_token(text.as_bytes()).ok());
+        Self { server: server.clone(), token }
+    }
+
     pub async fn run_query(
         &self,
         min_height: Option<Height>,

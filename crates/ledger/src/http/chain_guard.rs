@@ -3,25 +3,20 @@
 //! The binary protocol has the chain ID in its handshake. An HTTP client has no handshake, and the
 //! heights and cursors of two unrelated chains look alike.
 
-use axum::extract::{Request, State};
 use axum::http::Uri;
-use axum::middleware::Next;
 use leasehold_protocol::{ChainId, Error};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ObjectBuilder, Required, Type};
 
-use super::error::ApiResult;
-use super::server::Shared;
+use super::server::Server;
 
 const PARAMETER_NAME: &str = "chain_id";
 
 /// Removes the parameter from the request, since handlers refuse those that they do not know.
-pub(super) async fn check_chain_id(
-    State(server): Shared,
-    mut request: Request,
-    next: Next,
-) -> ApiResult {
-    let query = request.uri().query().unwrap_or_default();
+pub(super) fn check_chain_id(server: &Server, uri: &mut Uri) -> Result<(), Error> {
+    let Some(query) = uri.query().filter(|query| query.contains(PARAMETER_NAME)) else {
+        return Ok(());
+    };
     let mut other_fields = Vec::new();
     let mut has_parameter = false;
     for field in query.split('&') {
@@ -35,16 +30,15 @@ pub(super) async fn check_chain_id(
         let actual = server.node.get_chain_id();
         if expected != actual {
             let message = format!("the node is on chain {actual}, not {expected}");
-            return Err(Error::ChainMismatch(message).into());
+            return Err(Error::ChainMismatch(message));
         }
         has_parameter = true;
     }
     if has_parameter {
-        let uri = format!("{}?{}", request.uri().path(), other_fields.join("&"));
-        *request.uri_mut() =
-            Uri::try_from(uri).map_err(|error| Error::Malformed(error.to_string()))?;
+        let text = format!("{}?{}", uri.path(), other_fields.join("&"));
+        *uri = Uri::try_from(text).map_err(|error| Error::Malformed(error.to_string()))?;
     }
-    Ok(next.run(request).await)
+    Ok(())
 }
 
 pub(super) fn describe_parameter() -> Parameter {

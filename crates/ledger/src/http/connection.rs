@@ -1,181 +1,38 @@
-//! One HTTP connection, and the limits on what it may hold in memory and for how long.
+//! One HTTP connection.
 
-use std::io::{self, IoSlice};
-use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::sync::Arc;
 
-use axum::body::Body;
-use axum::extract::Request;
-use axum::middleware::Next;
-use axum::{Extension, Router};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::body::Body as _;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use leasehold_net::{FRAME_TIMEOUT, Stream, compute_frame_extension};
-use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
-use leasehold_protocol::{Error, check_limit};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, Sleep, sleep, timeout};
-use tokio_util::sync::PollSemaphore;
-use tower::Layer;
+use leasehold_net::{FRAME_TIMEOUT, Stream};
+use tokio::sync::Semaphore;
 
-use super::error::{ApiError, ApiResult};
+use super::input::{InputMeter, LimitedStream};
+use super::service::Service;
 use crate::transport::WRITE_TIMEOUT;
 
-/// Holds the largest transaction in base64.
-const MAX_BODY_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
 /// The request line and the headers. `http::Uri` allows 64 KiB.
 const MAX_HEAD_BYTES: usize = 80 * 1024;
-/// A request or WebSocket message above this size needs one of `MAX_LARGE_INPUTS` permits.
-const SMALL_INPUT_BYTES: usize = 32 * 1024;
-pub(super) const MAX_LARGE_INPUTS: usize = 64;
 
 pub(super) async fn serve_connection(
     mut stream: Stream,
-    router: Router,
+    service: Arc<Service>,
     large_inputs: Arc<Semaphore>,
 ) {
     stream.set_write_timeout(WRITE_TIMEOUT);
     let meter = InputMeter::default();
-    let service = TowerToHyperService::new(Extension(meter.clone()).layer(router));
-    let stream = LimitedStream { stream, meter, large_inputs };
+    let stream = LimitedStream { stream, meter: meter.clone(), large_inputs };
     let result = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(FRAME_TIMEOUT)
         .max_buf_size(MAX_HEAD_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
+        .serve_connection(
+            TokioIo::new(stream),
+            service_fn(|request| service.serve_request(&meter, request)),
+        )
         .with_upgrades()
         .await;
     if let Err(error) = result {
         tracing::debug!(%error, "an HTTP connection failed");
-    }
-}
-
-/// Receives the whole body before the handler runs, within the limits on its size and duration.
-pub(super) async fn receive_body(
-    Extension(meter): Extension<InputMeter>,
-    request: Request,
-    next: Next,
-) -> ApiResult {
-    const SUBJECT: &str = "the request body's size in bytes";
-    let (head, body) = request.into_parts();
-    check_limit(SUBJECT, body.size_hint().lower() as usize, MAX_BODY_BYTES)?;
-    let body = match timeout(FRAME_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(Error::TooLarge {
-            subject: format!("a lower bound of {SUBJECT}"),
-            size: MAX_BODY_BYTES as u64 + 1,
-            limit: MAX_BODY_BYTES as u64,
-        }),
-        Ok(Err(error)) => Err(Error::Malformed(error.to_string())),
-        Err(_) => Err(Error::Malformed(format!("the body is incomplete after {FRAME_TIMEOUT:?}"))),
-    };
-    let _permit = meter.finish_input();
-    let body = body.map_err(ApiError::from)?;
-    Ok(next.run(Request::from_parts(head, Body::from(body))).await)
-}
-
-/// Counts the bytes of a connection's incomplete request or WebSocket message.
-#[derive(Clone, Default)]
-pub(super) struct InputMeter(Arc<Mutex<IncompleteInput>>);
-
-#[derive(Default)]
-struct IncompleteInput {
-    byte_count: usize,
-    /// These three are set once `byte_count` is above `SMALL_INPUT_BYTES`.
-    deadline: Option<Pin<Box<Sleep>>>,
-    waiter: Option<PollSemaphore>,
-    permit: Option<OwnedSemaphorePermit>,
-}
-
-impl InputMeter {
-    /// Starts counting the next input. The caller keeps the permit for as long as the input.
-    pub fn finish_input(&self) -> Option<OwnedSemaphorePermit> {
-        std::mem::take(&mut *self.lock_input()).permit
-    }
-
-    fn lock_input(&self) -> MutexGuard<'_, IncompleteInput> {
-        self.0.lock().expect("no holder of the lock panics")
-    }
-}
-
-struct LimitedStream {
-    stream: Stream,
-    meter: InputMeter,
-    large_inputs: Arc<Semaphore>,
-}
-
-/// Starts `deadline` unless it runs already, and fails once it has passed.
-fn check_deadline(
-    deadline: &mut Option<Pin<Box<Sleep>>>,
-    duration: Duration,
-    context: &mut Context<'_>,
-) -> io::Result<()> {
-    match deadline.get_or_insert_with(|| Box::pin(sleep(duration))).as_mut().poll(context) {
-        Poll::Ready(()) => Err(io::ErrorKind::TimedOut.into()),
-        Poll::Pending => Ok(()),
-    }
-}
-
-impl AsyncRead for LimitedStream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Self { stream, meter, large_inputs, .. } = self.get_mut();
-        let mut input = meter.lock_input();
-        if input.byte_count > SMALL_INPUT_BYTES {
-            check_deadline(&mut input.deadline, FRAME_TIMEOUT, context)?;
-            if input.permit.is_none() {
-                let waiter =
-                    (input.waiter).get_or_insert_with(|| PollSemaphore::new(large_inputs.clone()));
-                input.permit = ready!(waiter.poll_acquire(context));
-            }
-        }
-        let previous_length = buffer.filled().len();
-        ready!(Pin::new(stream).poll_read(context, buffer))?;
-        let byte_count = buffer.filled().len() - previous_length;
-        input.byte_count += byte_count;
-        if let Some(timer) = &mut input.deadline {
-            let deadline = timer.deadline() + compute_frame_extension(byte_count);
-            timer.as_mut().reset(deadline.min(Instant::now() + FRAME_TIMEOUT));
-        }
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for LimitedStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, buffer)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffers: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, buffers)
-    }
-
-    /// Makes hyper queue a response without copying it, so that it keeps its permit until sent.
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -3,9 +3,9 @@
 use axum::extract::rejection::PathRejection;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, rejection::JsonRejection};
-use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, Uri};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::{Extension, Json};
 use leasehold_api::{ErrorDetail, ErrorResponse};
@@ -55,15 +55,22 @@ impl IntoResponse for ApiError {
 #[from_request(via(axum::extract::Path), rejection(ApiError))]
 pub(super) struct Path<T>(pub T);
 
+/// Refuses escapes that are not UTF-8. The decoder would replace them, and so read another key.
+pub(super) fn get_query_text(uri: &Uri) -> Result<&str, Error> {
+    let text = uri.query().unwrap_or_default();
+    match text.contains('%') && percent_decode_str(text).decode_utf8().is_err() {
+        true => Err(Error::Malformed("the query string is not UTF-8".to_owned())),
+        false => Ok(text),
+    }
+}
+
 pub(super) struct Query<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
-        // The decoder would replace invalid bytes, and so read another key.
-        (percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8())
-            .map_err(|_| Error::Malformed("the query string is not UTF-8".to_owned()))?;
+        get_query_text(&parts.uri)?;
         Ok(Self(axum::extract::Query::from_request_parts(parts, state).await?.0))
     }
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Add;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use leasehold_ledger_core::{BlockRecord, Class};
@@ -99,11 +100,10 @@ impl Metrics {
         let reason = if reason == EndReason::Revoked { "revoked" } else { "lease_expired" };
         self.reverts.get_or_create(&[("reason", reason)]).inc_by(delegation_count);
     }
-}
 
-pub(super) async fn count_response(State(server): Shared, response: Response) -> Response {
-    server.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
-    response
+    pub fn count_response(&self, status: StatusCode) {
+        self.responses.get_or_create(&[("status", status.as_u16())]).inc();
+    }
 }
 
 /// Gets this node's Prometheus metrics

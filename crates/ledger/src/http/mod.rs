@@ -9,10 +9,12 @@ mod connection;
 mod dashboard;
 mod delegations;
 mod error;
+mod input;
 mod metrics;
 mod quotas;
 mod records;
 mod server;
+mod service;
 mod socket;
 mod specification;
 mod streams;
@@ -25,12 +27,9 @@ use std::io;
 use std::sync::Arc;
 
 use axum::extract::OriginalUri;
-use axum::http::header::{
-    AUTHORIZATION, CONTENT_TYPE, HeaderName, RETRY_AFTER, X_CONTENT_TYPE_OPTIONS,
-};
+use axum::http::header::{CONTENT_TYPE, HeaderName};
 use axum::http::{Method, StatusCode};
-use axum::middleware::{from_fn, from_fn_with_state, map_response, map_response_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::middleware::from_fn;
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
@@ -38,12 +37,12 @@ use leasehold_net::ConnectionLimiter;
 use leasehold_protocol::Error;
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
-use tower_http::cors::{Any, CorsLayer};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::error::ApiError;
 use self::server::Server;
+use self::service::Service;
 use crate::NodeHandle;
 use crate::runtimes::spawn_movable;
 
@@ -70,14 +69,15 @@ pub(crate) fn start_http_server(
     let voters = voters::VoterCache::new(connector);
     let server = Server::new(node)?;
     runtime.spawn(activity::record_activity(server.clone()));
-    let router = create_router(server).layer(Extension(voters)).layer(Extension(archives));
-    let large_inputs = Arc::new(Semaphore::new(connection::MAX_LARGE_INPUTS));
+    let router = create_router(server.clone()).layer(Extension(voters)).layer(Extension(archives));
+    let service = Arc::new(Service::new(server, router));
+    let large_inputs = Arc::new(Semaphore::new(input::MAX_LARGE_INPUTS));
     runtime.spawn(async move {
         loop {
             let (stream, _) = listener.accept().await;
             spawn_movable(connection::serve_connection(
                 stream,
-                router.clone(),
+                service.clone(),
                 large_inputs.clone(),
             ));
         }
@@ -124,21 +124,10 @@ fn create_router(server: Arc<Server>) -> Router {
         .route("/v1/socket", get(socket::open_socket))
         .split_for_parts();
     let specification = Bytes::from(specification::encode_specification(specification));
-    // Writes are signed, and a browser adds no token by itself, so no origin has any authority to protect.
-    let cors = CorsLayer::new()
-        .allow_origin(Any)
-        .allow_methods([Method::GET, Method::POST])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE, LAST_EVENT_ID])
-        .expose_headers([RETRY_AFTER]);
     api.merge(dashboard::create_router())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))
-        .layer(from_fn_with_state(server.clone(), chain_guard::check_chain_id))
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .layer(from_fn(connection::receive_body))
-        .layer(cors)
-        .layer(map_response(forbid_sniffing))
-        .layer(map_response_with_state(server.clone(), metrics::count_response))
         .with_state(server)
 }
 
@@ -149,9 +138,4 @@ async fn refuse_path(OriginalUri(uri): OriginalUri) -> ApiError {
 async fn refuse_method(method: Method) -> ApiError {
     let message = format!("this path does not accept method {method}");
     ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "invalid", message)
-}
-
-/// Keeps a browser from treating a response that quotes a key as HTML.
-async fn forbid_sniffing(response: Response) -> impl IntoResponse {
-    ([(X_CONTENT_TYPE_OPTIONS, "nosniff")], response)
 }

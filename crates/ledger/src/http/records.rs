@@ -1,6 +1,7 @@
 //! Reads and listings of records.
 
-use leasehold_api::{RecordPage, RecordsResponse, convert_records};
+use axum::http::Uri;
+use leasehold_api::{RecordPage, RecordsResponse, append_records_response, compute_max_json_bytes};
 use leasehold_protocol::limits::MAX_KEY_BYTES;
 use leasehold_protocol::{self as protocol, Answer, Error, Height, KeyList};
 use serde::Deserialize;
@@ -8,15 +9,12 @@ use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::caller::Caller;
-use super::error::{ApiResult, JsonBody, Query};
+use super::error::{ApiResult, JsonBody, Query, get_query_text};
 use super::server::{ReadParameters, check_page_length, to_page_consistency};
 
+pub(super) const RECORDS_PATH: &str = "/v1/records";
 /// A read of this many keys has at most 4 MiB of values.
 const MAX_SMALL_READ_KEYS: usize = 64;
-/// The JSON of one record, without its key and its value.
-const RECORD_OVERHEAD_BYTES: usize = 160;
-/// The JSON of a control character.
-const MAX_ESCAPE_BYTES: usize = 6;
 
 #[derive(Deserialize)]
 #[serde(transparent)]
@@ -35,8 +33,9 @@ impl PartialSchema for Key {
 
 impl ToSchema for Key {}
 
-#[derive(Default, IntoParams)]
+#[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
+#[expect(dead_code, reason = "it describes what `parse_key_parameters` accepts")]
 struct KeyParameters {
     /// Repeat the parameter for each key.
     #[param(min_items = 1, max_items = 1024)]
@@ -45,23 +44,21 @@ struct KeyParameters {
     min_height: Option<u64>,
 }
 
-impl KeyParameters {
-    /// The deserializer of query strings has no repeated parameters.
-    fn parse_pairs(pairs: Vec<(String, String)>) -> Result<Self, Error> {
-        let mut parameters = Self::default();
-        for (name, value) in pairs {
-            match (name.as_str(), value.parse(), parameters.min_height) {
-                ("key", ..) => parameters.key.push(Key(value)),
-                ("min_height", Ok(height), None) => parameters.min_height = Some(height),
-                _ => {
-                    return Err(Error::Malformed(format!(
-                        "expected `key`, or one numeric `min_height`, but `{name}` is {value:?}"
-                    )));
-                }
+/// Returns the keys and `min_height`. The deserializer of query strings has no repeated parameters.
+fn parse_key_parameters(uri: &Uri) -> Result<(KeyList, Option<u64>), Error> {
+    let (mut keys, mut min_height) = (Vec::new(), None);
+    for (name, value) in form_urlencoded::parse(get_query_text(uri)?.as_bytes()) {
+        match (&*name, value.parse(), min_height) {
+            ("key", ..) => keys.push(value),
+            ("min_height", Ok(height), None) => min_height = Some(height),
+            _ => {
+                return Err(Error::Malformed(format!(
+                    "expected `key`, or one numeric `min_height`, but `{name}` is {value:?}"
+                )));
             }
         }
-        Ok(parameters)
     }
+    Ok((KeyList::new(keys)?, min_height))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -92,16 +89,13 @@ pub(super) struct ListingParameters {
 /// Reads records atomically
 ///
 /// The records of each delegation are those of one whole committed checkpoint.
-#[utoipa::path(get, path = "/v1/records", tag = "records", params(KeyParameters),
+#[utoipa::path(get, path = RECORDS_PATH, tag = "records", params(KeyParameters),
     responses((status = OK, description = "One record per key", body = RecordsResponse),
         (status = URI_TOO_LONG, description = "The URL exceeds 64 KiB: use `/v1/records/read`"),
         (status = 431, description = "The URL and the headers exceed 80 KiB")))]
-pub(super) async fn get_records(
-    server: Caller,
-    Query(pairs): Query<Vec<(String, String)>>,
-) -> ApiResult {
-    let parameters = KeyParameters::parse_pairs(pairs)?;
-    serve_records(&server, parameters.key, parameters.min_height).await
+pub(super) async fn get_records(server: Caller, uri: Uri) -> ApiResult {
+    let (keys, min_height) = parse_key_parameters(&uri)?;
+    serve_records(&server, keys, min_height).await
 }
 
 /// Reads records atomically, for keys that exceed a URL's 64 KiB
@@ -113,23 +107,20 @@ pub(super) async fn read_records(
     Query(ReadParameters { min_height }): Query<ReadParameters>,
     JsonBody(request): JsonBody<ReadRequest>,
 ) -> ApiResult {
-    serve_records(&server, request.keys, min_height).await
+    serve_records(&server, KeyList::new(request.keys.iter().map(|key| &key.0))?, min_height).await
 }
 
-async fn serve_records(server: &Caller, keys: Vec<Key>, min_height: Option<u64>) -> ApiResult {
-    let keys: Vec<_> = keys.into_iter().map(|key| key.0).collect();
+async fn serve_records(server: &Caller, keys: KeyList, min_height: Option<u64>) -> ApiResult {
     if keys.is_empty() {
         return Err(Error::Invalid("a read needs at least one `key`".to_owned()).into());
     }
-    let query = protocol::Query::Records(KeyList::new(&keys)?);
+    let query = protocol::Query::Records(keys.clone());
     let respond = |height, answer| {
         let Answer::Records(records) = answer else { unreachable!("the query reads records") };
-        let key_bytes: usize = keys.iter().map(String::len).sum();
-        let max_bytes = records.values.get_value_bytes() / 3 * 4
-            + key_bytes * MAX_ESCAPE_BYTES
-            + (keys.len() + 1) * RECORD_OVERHEAD_BYTES;
-        let create_body = || RecordsResponse { height, records: convert_records(&keys, &records) };
-        server.respond_within(max_bytes, create_body)
+        let max_bytes = compute_max_json_bytes(&keys, &records);
+        server.respond_within(max_bytes, |output| {
+            append_records_response(output, height, &keys, &records, None)
+        })
     };
     if keys.len() <= MAX_SMALL_READ_KEYS {
         let (height, answer) = server.run_query(min_height.map(Height), query).await?;
@@ -164,6 +155,8 @@ pub(super) async fn list_records(
     let Answer::Listing { keys, records, has_more } = answer else {
         unreachable!("the query lists records")
     };
-    let records = convert_records(keys.iter(), &records);
-    server.respond_with(&RecordPage { height: height.0, records, has_more })
+    let max_bytes = compute_max_json_bytes(&keys, &records);
+    server.respond_within(max_bytes, |output| {
+        append_records_response(output, height.0, &keys, &records, Some(has_more))
+    })
 }

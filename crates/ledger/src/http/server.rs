@@ -4,9 +4,9 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::Response;
 use bytes::Bytes;
 use leasehold_protocol::{Answer, Consistency, Error, Height, NodeRole, Query};
 use serde::{Deserialize, Serialize};
@@ -144,17 +144,19 @@ impl Server {
     }
 
     pub fn respond_with(&self, body: &impl Serialize) -> ApiResult {
-        Ok(create_json_response(charge_output(&self.unsent_bytes, encode_json(body, 0))?))
+        let bytes = serde_json::to_vec(body).expect("the API's types have string keys");
+        Ok(create_json_response(charge_output(&self.unsent_bytes, bytes)?))
     }
 
-    /// Charges `max_bytes` before `create_body` runs, so that a refusal costs no encoding.
-    pub fn respond_within<T: Serialize>(
+    /// Charges `max_bytes` before `write_json` runs, so that a refusal costs no encoding.
+    pub fn respond_within(
         &self,
         max_bytes: usize,
-        create_body: impl FnOnce() -> T,
+        write_json: impl FnOnce(&mut Vec<u8>),
     ) -> ApiResult {
         let _permit = reserve_output(&self.unsent_bytes, max_bytes)?;
-        let bytes = encode_json(&create_body(), max_bytes);
+        let mut bytes = Vec::with_capacity(max_bytes);
+        write_json(&mut bytes);
         Ok(create_json_response(Bytes::from_owner(ChargedOutput { bytes, _permit })))
     }
 
@@ -190,14 +192,10 @@ fn reserve_output(
         .map_err(|_| report_overload("too many large responses are being sent"))
 }
 
-fn encode_json(body: &impl Serialize, capacity: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(capacity);
-    serde_json::to_writer(&mut bytes, body).expect("the API's types have string keys");
-    bytes
-}
-
 fn create_json_response(body: Bytes) -> Response {
-    ([(CONTENT_TYPE, "application/json")], body).into_response()
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
 }
 
 fn report_overload(reason: &str) -> Error {

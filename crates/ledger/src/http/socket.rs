@@ -17,8 +17,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout_at};
 use tungstenite::handshake::server::create_response_with_body;
 
-use super::connection::InputMeter;
 use super::error::ApiResult;
+use super::input::InputMeter;
 use super::server::Shared;
 use crate::NodeHandle;
 use crate::connection::Connection;
