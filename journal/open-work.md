@@ -53,10 +53,10 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Relays
 
-- The simulator runs no relay. Their seeded test has a model of the ledger and the executor, without failovers, additions or messages.
+- The simulator runs no relay. Their seeded test has a model of the ledger and the executor, without failovers or additions.
 - When the key that signed a relay's own token is withdrawn, its executor closes the subscription. All spectators of that delegation then reconnect, and may be told of dropped updates.
 - A relay reads all principals once per block. Its reads of the state are limited per connection, and not per token.
-- A delivery's cost is measured only without TLS and WebSocket. No test has a relay in C or C#, in a rolling upgrade, or with a conflict or an expired checkpoint.
+- A delivery's cost is measured only without TLS and WebSocket. No test has a relay in C or C#, in a rolling upgrade, or with an expired checkpoint.
 
 ## Leads
 

@@ -32,6 +32,25 @@ A delayed token needs another source for the hub's mirror, and a delay in the ke
 
 The operations drill found a fourth: a relay asked its voters for their host names, and so got their public certificates, which it does not trust. It now asks for their identities, as an executor does.
 
+## Freshness
+
+An independent test found three stalls (343 to 345). Each came from a state in which the hub had no timeout, or one of 15 s. One rule replaces them: a relay keeps a lineage's spectators only while it can show that no other relay has more.
+
+| The relay's handle | What shows that | Otherwise |
+|---|---|---|
+| Has an open channel | The executor's heartbeats | After 1.25 s it is in the next row. |
+| Does not reach its lease | The ledger shows no renewal since. | The spectators are refused after 1.5 s. |
+| Waits for the ledger | An answered linearizable query | The same |
+
+Joins and reads are answered only in the first row. The handle outlasts a refusal, so a slow snapshot still arrives.
+
+- **Rejected: a timeout of 1.5 s alone.** It moves spectators about 1 s sooner. But every relay loses a dead executor, so 100,000 spectators would each connect to 7 relays a second until the successor starts. The test counts one connection in 20 s.
+- **Rejected: serving public matches without blocks,** as before. Their tokens and their end need the ledger too.
+- **Remains.** An outage of the ledger, or of all paths to a live executor, does send the spectators around the relays, at one round a second.
+
+A spectator that changed relays took the next by index, so a rolling restart piled them all onto one. It now takes a random one, and probes its first on a second connection (349).
+The probe also starts that relay's copy. Moving at once instead would give each first arrival `updates_dropped`.
+
 ## Cost
 
 `scripts/compare-capacity relay`, with 8,000 spectators at 10 updates a second on loopback, without TLS, on a host with a load of 75:

@@ -20,8 +20,8 @@ use crate::orphans::Orphans;
 use crate::relays::Relays;
 use crate::{
     Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
-    ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Started, State, Target,
-    TransactionBuffer, TransactionNumber,
+    ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Source, Started, State,
+    Target, TransactionBuffer, TransactionNumber,
 };
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
@@ -113,8 +113,10 @@ impl Core {
 
     /// Makes handles with an observer's token use these relays instead of an executor. It precedes
     /// the first handle.
-    pub fn set_relays(&mut self, addresses: Vec<String>) {
+    pub fn set_relays(&mut self, addresses: Vec<String>) -> Result<()> {
+        addresses.iter().try_for_each(|address| crate::relays::check_address(address))?;
         self.context.relays.addresses = addresses;
+        Ok(())
     }
 
     pub fn get_chain_id(&self) -> ChainId {
@@ -436,6 +438,10 @@ impl Core {
 
     pub fn get_connection_state(&self, id: HandleId) -> ConnectionState {
         self.handles.get(id).map_or(ConnectionState::Disconnected, Handle::get_connection_state)
+    }
+
+    pub fn get_source(&self, id: HandleId) -> Source {
+        self.handles.get(id).map_or(Source::Ledger, |handle| handle.get_source(&self.context))
     }
 
     /// Returns whether the handle's responses wait behind a download that makes progress. A

@@ -51,7 +51,7 @@ impl Core {
 
     pub(crate) fn fail_connection(&mut self, connection: ConnectionId, reason: String) {
         if let Some(id) = self.context.relays.get_handle(connection) {
-            return self.handles[id].fail_relay(&mut self.context, reason);
+            return self.handles[id].handle_relay_failure(&mut self.context, connection, reason);
         }
         let Context { environment, ledger, executors, .. } = &mut self.context;
         match ledger.find_source(environment, connection) {
@@ -101,7 +101,11 @@ impl Core {
                 (Frame::Messages(payload), None) if relays.get_handle(connection).is_some() => {
                     for response in decode_messages(payload) {
                         if let Some(id) = self.context.relays.get_handle(connection) {
-                            self.handles[id].handle_relay_response(&mut self.context, response?);
+                            self.handles[id].handle_relay_response(
+                                &mut self.context,
+                                connection,
+                                response?,
+                            );
                         }
                     }
                 }

@@ -29,7 +29,7 @@ mod transaction;
 pub use changes::{ChangeBatch, ChangeCursor};
 pub use error::*;
 pub use event::*;
-pub use handle::{CallKind, Credential, Target};
+pub use handle::{CallKind, Credential, Source, Target, get_changed_keys, list_conflict_keys};
 pub use ledger::{Reply, Submitted};
 pub use network::{Action, ConnectionId, Peer};
 pub use options::*;

@@ -4,7 +4,7 @@ use slotmap::SecondaryMap;
 
 use crate::environment::Environment;
 use crate::network::Network;
-use crate::{ConnectionId, HandleId, Peer};
+use crate::{ConnectionId, Error, HandleId, Peer, Result};
 
 /// 1.5 s, which is more than three intervals of a relay's heartbeats. A late tick counts as one,
 /// because this process may not have read meanwhile.
@@ -20,6 +20,40 @@ struct RelayConnection {
 pub(crate) struct Relays {
     pub addresses: Vec<String>,
     connections: SecondaryMap<ConnectionId, RelayConnection>,
+}
+
+fn is_authority(text: &[u8], needs_port: bool) -> bool {
+    let (host, port) = text.split_at(
+        (text.iter().rposition(|byte| b":]".contains(byte)))
+            .filter(|&index| text[index] == b':')
+            .unwrap_or(text.len()),
+    );
+    let (host, punctuation) = match host {
+        [b'[', host @ .., b']'] => (host, &b":."[..]),
+        host => (host, &b".-_"[..]),
+    };
+    let add_digit = |sum: u16, byte: &u8| {
+        sum.checked_mul(10)?.checked_add(char::from(*byte).to_digit(10)? as u16)
+    };
+    port.get(1..).map_or(!needs_port, |digits| digits.iter().try_fold(0, add_digit) > Some(0))
+        && !host.is_empty()
+        && host.iter().all(|byte| byte.is_ascii_alphanumeric() || punctuation.contains(byte))
+}
+
+pub(crate) fn check_address(address: &str) -> Result<()> {
+    let schemes = ["http://", "https://", "ws://", "wss://"];
+    let is_valid = match schemes.iter().find_map(|scheme| address.strip_prefix(scheme)) {
+        Some(rest) => rest
+            .as_bytes()
+            .split(|&byte| byte == b'/')
+            .next()
+            .is_some_and(|text| is_authority(text, false)),
+        None => address.starts_with('/') || is_authority(address.as_bytes(), true),
+    };
+    let create_error = || {
+        Error::invalid(["\"", address, "\" in relays is not HOST:PORT, a URL or a path"].concat())
+    };
+    is_valid.then_some(()).ok_or_else(create_error)
 }
 
 impl Relays {
@@ -65,5 +99,30 @@ impl Relays {
             }
         }
         silent
+    }
+}
+
+#[test]
+fn accepts_only_an_address_a_url_or_a_path() {
+    for address in
+        ["a.example:1", "10.0.0.1:65535", "[::1]:7", "/relays", "https://a", "ws://[::1]/r"]
+    {
+        assert!(check_address(address).is_ok(), "{address}");
+    }
+    for address in [
+        "",
+        "a",
+        "a:",
+        ":1",
+        "a:0",
+        "a:65536",
+        "a:+1",
+        "a b:1",
+        "::1:7",
+        "a:1/r",
+        "ftp://a:1",
+        "https://",
+    ] {
+        assert!(check_address(address).is_err(), "{address}");
     }
 }

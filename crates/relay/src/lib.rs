@@ -6,10 +6,12 @@
 
 mod hub;
 mod messages;
+mod outbox;
 mod server;
 mod shard;
 
 pub use hub::{Hub, HubConfig};
 pub use messages::*;
+pub use outbox::{MAX_BACKLOG_BYTES, Transport};
 pub use server::run_relay;
-pub use shard::{MAX_BACKLOG_BYTES, Shard, Transport};
+pub use shard::Shard;

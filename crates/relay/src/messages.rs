@@ -69,7 +69,6 @@ pub enum Command {
         payloads: [Bytes; 2],
     },
     Send(SpectatorId, Bytes),
-    /// The payload is empty if an `Opened` will answer the read.
     AnswerRead(SpectatorId, Bytes),
     AnswerRenewal(SpectatorId, Option<Error>),
     /// The payload is the connection's last.

@@ -1,4 +1,4 @@
-//! Some of the connections: their requests, the copies of each broadcast, and the limit on a backlog.
+//! Some of the connections: their requests, and the copies of each broadcast.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +11,11 @@ use leasehold_protocol::{ChainId, Error, Time};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use crate::outbox::{Outbox, Transport};
 use crate::{
     Audience, BROADCAST_TARGET_BYTES, Command, ObserverToken, Request, SpectatorId, encode_refusal,
 };
 
-/// A spectator is interrupted when more than this is unsent, beside its snapshots.
-pub const MAX_BACKLOG_BYTES: usize = 64 * 1024;
 /// For the handshakes and the first request.
 const OBSERVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For reading the backlog that precedes `Interrupted` or the last response.
@@ -25,15 +24,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BURST: Duration = Duration::from_secs(1);
 const COST_PER_READ: Duration = Duration::from_millis(10);
 const COST_PER_READ_BYTE: Duration = Duration::from_micros(1);
-
-/// The sending side of one connection.
-pub trait Transport {
-    /// Sends what the connection accepts now, and keeps the rest.
-    fn send_payload(&mut self, payload: &[u8]);
-    fn count_unsent_bytes(&self) -> usize;
-    /// Ends the output after the unsent bytes.
-    fn start_closing(&mut self);
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -51,9 +41,7 @@ enum Phase {
 }
 
 struct Connection<T> {
-    transport: T,
-    /// The part of the backlog that may consist of snapshots.
-    snapshot_bytes: usize,
+    outbox: Outbox<T>,
     serial: u64,
     phase: Phase,
     /// While it is `Waiting`, the time of its next heartbeat. Otherwise, unless it is `Attached`, the
@@ -63,26 +51,6 @@ struct Connection<T> {
     is_reading: bool,
     next_read_time: Time,
     is_renewing: bool,
-}
-
-impl<T: Transport> Connection<T> {
-    fn send_snapshot(&mut self, payload: &[u8]) {
-        self.transport.send_payload(payload);
-        self.snapshot_bytes =
-            (self.snapshot_bytes + payload.len()).min(self.transport.count_unsent_bytes());
-    }
-
-    /// Returns false if its backlog is too long for `payload`.
-    #[inline]
-    fn send_broadcast(&mut self, payload: &[u8]) -> bool {
-        let unsent_bytes = self.transport.count_unsent_bytes();
-        self.snapshot_bytes = self.snapshot_bytes.min(unsent_bytes);
-        let has_room = unsent_bytes <= self.snapshot_bytes + MAX_BACKLOG_BYTES;
-        if has_room {
-            self.transport.send_payload(payload);
-        }
-        has_room
-    }
 }
 
 struct Members {
@@ -111,8 +79,7 @@ impl<T: Transport> Shard<T> {
     /// Returns its slot.
     pub fn add_connection(&mut self, now: Time, serial: u64, transport: T) -> usize {
         self.connections.insert(Connection {
-            transport,
-            snapshot_bytes: 0,
+            outbox: Outbox::new(transport),
             serial,
             phase: Phase::Handshake,
             deadline: now + OBSERVE_TIMEOUT,
@@ -138,7 +105,12 @@ impl<T: Transport> Shard<T> {
     }
 
     pub fn get_transport(&mut self, slot: usize) -> Option<&mut T> {
-        self.connections.get_mut(slot).map(|connection| &mut connection.transport)
+        self.connections.get_mut(slot).map(|connection| &mut connection.outbox.transport)
+    }
+
+    /// Follows each time that the transport has sent some of its backlog.
+    pub fn send_queued(&mut self, slot: usize) {
+        self.connections[slot].outbox.send_queued();
     }
 
     pub fn take_requests(&mut self) -> Vec<(SpectatorId, Request)> {
@@ -153,7 +125,7 @@ impl<T: Transport> Shard<T> {
                 let connection = &mut self.connections[slot];
                 // No request to a relay proves a key, so the nonce challenges nothing.
                 let hello = Hello { chain_id: self.chain_id, nonce: [0; 16] };
-                connection.transport.send_payload(&hello.encode());
+                connection.outbox.transport.send_payload(&hello.encode());
                 connection.phase = Phase::Idle;
                 Hello::decode(payload, self.chain_id).map(drop)
             }
@@ -216,7 +188,7 @@ impl<T: Transport> Shard<T> {
         if connection.has_unsent_read
             && !connection.is_reading
             && connection.next_read_time <= now + READ_BURST
-            && connection.transport.count_unsent_bytes() == 0
+            && connection.outbox.transport.count_unsent_bytes() == 0
         {
             (connection.has_unsent_read, connection.is_reading) = (false, true);
             self.push_request(slot, Request::Read);
@@ -227,7 +199,7 @@ impl<T: Transport> Shard<T> {
         let connection = &mut self.connections[slot];
         if std::mem::take(&mut connection.is_renewing) {
             let response = RelayResponse::TokenRenewed(error.map(Box::new));
-            connection.transport.send_payload(&encode_value(&response));
+            connection.outbox.transport.send_payload(&encode_value(&response));
         }
     }
 
@@ -280,7 +252,7 @@ impl<T: Transport> Shard<T> {
         let connection = &mut self.connections[slot];
         match command {
             Command::Attach { audience, payloads, .. } => {
-                connection.send_snapshot(&payloads.concat());
+                connection.outbox.send_snapshot(now, payloads.concat().into());
                 self.flush_audience(now, audience);
                 let members = self.audiences.entry(audience).or_insert_with(|| Members {
                     slots: Vec::new(),
@@ -291,13 +263,13 @@ impl<T: Transport> Shard<T> {
                 let index = members.slots.len() - 1;
                 self.set_phase(slot, Phase::Attached { audience, index }, Time::MAX);
             }
-            Command::Send(_, payload) => connection.send_snapshot(&payload),
+            Command::Send(_, payload) => connection.outbox.send_snapshot(now, payload),
             Command::AnswerRead(_, payload) => {
                 let cost = COST_PER_READ + COST_PER_READ_BYTE * payload.len() as u32;
                 connection.next_read_time = connection.next_read_time.max(now) + cost;
                 connection.is_reading = false;
                 if matches!(connection.phase, Phase::Attached { .. }) {
-                    connection.send_snapshot(&payload);
+                    connection.outbox.send_snapshot(now, payload);
                     self.start_read(now, slot);
                 }
             }
@@ -311,15 +283,15 @@ impl<T: Transport> Shard<T> {
         let members = self.audiences.get_mut(&audience);
         let Some(members) = members.filter(|members| !members.pending.is_empty()) else { return };
         members.heartbeat_time = now + RELAY_HEARTBEAT_INTERVAL;
-        let (payload, mut slow_slots) = (std::mem::take(&mut members.pending), Vec::new());
+        let (payload, mut slow_slots) = (std::mem::take(&mut members.pending).into(), Vec::new());
         for &slot in &members.slots {
-            if !self.connections[slot].send_broadcast(&payload) {
+            if !self.connections[slot].outbox.send_broadcast(now, &payload) {
                 slow_slots.push(slot);
             }
         }
         for slot in slow_slots {
             let payload = encode_value(&RelayResponse::Interrupted);
-            self.connections[slot].transport.send_payload(&payload);
+            self.connections[slot].outbox.transport.send_payload(&payload);
             self.set_phase(slot, Phase::Idle, now + DRAIN_TIMEOUT);
         }
     }
@@ -345,7 +317,9 @@ impl<T: Transport> Shard<T> {
                 Phase::Attached { .. } => self.start_read(now, slot),
                 Phase::Waiting => {
                     connection.deadline = now + RELAY_HEARTBEAT_INTERVAL;
-                    connection.send_broadcast(&heartbeat);
+                    if connection.outbox.has_room() {
+                        connection.outbox.transport.send_payload(&heartbeat);
+                    }
                 }
                 Phase::Handshake | Phase::Idle | Phase::Closing => self.remove_connection(slot),
             }
@@ -354,7 +328,7 @@ impl<T: Transport> Shard<T> {
 
     fn close_connection(&mut self, now: Time, slot: usize, payload: &[u8]) {
         self.set_phase(slot, Phase::Closing, now + DRAIN_TIMEOUT);
-        let transport = &mut self.connections[slot].transport;
+        let transport = &mut self.connections[slot].outbox.transport;
         transport.send_payload(payload);
         transport.start_closing();
     }
@@ -364,6 +338,7 @@ impl<T: Transport> Shard<T> {
         (connection.deadline, connection.has_unsent_read) = (deadline, false);
         let previous = std::mem::replace(&mut connection.phase, phase);
         if let Phase::Attached { audience, index } = previous {
+            connection.outbox.discard_queued();
             let members = self.audiences.get_mut(&audience).expect("the audience has this member");
             members.slots.swap_remove(index);
             if let Some(&moved_slot) = members.slots.get(index) {

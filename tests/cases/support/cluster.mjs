@@ -37,6 +37,7 @@ export function replaceInFile(path, pattern, replacement) {
  * @property {number} [executorCount] Defaults to that of `leasehold dev`.
  * @property {number} [replicaCount]
  * @property {number} [archiveCount]
+ * @property {number} [relayCount]
  * @property {string | string[]} [regions]
  * @property {object} [genesis] Parameters of genesis.toml. If it is set, even to `{}`, the chain starts on empty disks.
  *   Otherwise it continues the blocks of `leasehold dev`.
@@ -84,7 +85,15 @@ export class Cluster {
     return cluster;
   }
 
-  static async #launch({ executorCount, replicaCount, archiveCount, regions, mtu, bridge }) {
+  static async #launch({
+    executorCount,
+    replicaCount,
+    archiveCount,
+    relayCount,
+    regions,
+    mtu,
+    bridge,
+  }) {
     const cluster = new Cluster();
     const { LOG_DIRECTORY } = process.env;
     if (LOG_DIRECTORY)
@@ -97,6 +106,7 @@ export class Cluster {
       executors: executorCount,
       replicas: replicaCount,
       archives: archiveCount,
+      relays: relayCount,
       regions,
     })
       .filter(([, value]) => value !== undefined)
@@ -119,7 +129,8 @@ export class Cluster {
     this.nodes = JSON.parse(fs.readFileSync(join(this.directory, "nodes.json"), "utf8"));
     this.voters = this.nodes.filter((node) => node.role === "ledger");
     this.executors = this.nodes.filter((node) => node.role === "executor");
-    this.ledgerNodes = this.nodes.filter((node) => node.role !== "executor");
+    this.relays = this.nodes.filter((node) => node.role === "relay");
+    this.ledgerNodes = this.nodes.filter((node) => !["executor", "relay"].includes(node.role));
     this.replicas = this.ledgerNodes.filter((node) => node.role === "replica");
     this.archives = this.ledgerNodes.filter((node) => node.role === "archive");
     for (const [index, node] of this.nodes.entries()) {

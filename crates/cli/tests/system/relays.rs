@@ -281,7 +281,7 @@ fn ends_a_spectator_with_its_token_and_keeps_the_others() {
 }
 
 #[test]
-fn suspends_only_private_updates_without_blocks() {
+fn serves_no_update_without_blocks() {
     let configure = |options: &mut ClusterOptions| {
         options.relay_count = 1;
         options.proxies = Proxies { executor_to_ledger: true, ..Proxies::default() };
@@ -300,15 +300,18 @@ fn suspends_only_private_updates_without_blocks() {
         wait_until("the suspension", is_suspended).await?;
         set_score(&game, 1).await?;
         public_game.apply(Transaction::new().put("public", [1])).await?;
-        public.read_until(|_, event| matches!(event, Event::Update(_))).await?;
         let reconnecting = ConnectionState::Reconnecting;
-        private
-            .read_until(
-                |_, event| matches!(event, Event::Connection(state) if *state == reconnecting),
-            )
-            .await?;
-        assert!(timeout(Duration::from_secs(2), private.wait_for_score(1)).await.is_err());
+        for spectator in [&mut private, &mut public] {
+            spectator
+                .read_until(
+                    |_, event| matches!(event, Event::Connection(state) if *state == reconnecting),
+                )
+                .await?;
+            let update = spectator.read_until(|_, event| matches!(event, Event::Update(_)));
+            assert!(timeout(Duration::from_secs(2), update).await.is_err());
+        }
         drop(partition);
+        public.read_until(|spectator, _| spectator.state.get_value("public").is_some()).await?;
         private.wait_for_score(1).await
     });
 }

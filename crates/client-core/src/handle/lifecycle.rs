@@ -27,7 +27,7 @@ pub(super) fn get_continuation(info: &DelegationInfo) -> Option<&Continuation> {
 }
 
 /// Returns the keys whose change on the ledger abandoned the delegation.
-pub(super) fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
+pub fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
     match get_continuation(info)? {
         Continuation::Terminal(Outcome::Abandoned(AbandonCause::KeysChanged(keys))) => Some(keys),
         _ => None,
@@ -35,7 +35,7 @@ pub(super) fn get_changed_keys(info: &DelegationInfo) -> Option<&Vec<String>> {
 }
 
 /// Returns the keys of `table`, and the changed ones that the delegation gained after that snapshot.
-pub(super) fn list_conflict_keys(table: &KeyTable, changed_keys: &[String]) -> KeyList {
+pub fn list_conflict_keys(table: &KeyTable, changed_keys: &[String]) -> KeyList {
     let mut keys: Vec<_> = table.get_keys().iter().collect();
     keys.extend(
         changed_keys.iter().map(String::as_str).filter(|key| table.find_key(key).is_none()),

@@ -42,10 +42,12 @@ use leasehold_protocol::{
     self as protocol, Assignment, Delegate, DelegationInfo, DelegationNumber, GroupId, KeyList,
     KeyTable, Sequence, SigningKey, Time, check_limit,
 };
+pub use lifecycle::{get_changed_keys, list_conflict_keys};
 use outcomes::Outcomes;
 use reads::{Reader, Reads};
 use requests::Requests;
 use slot::SlotHolder;
+pub use status::Source;
 
 use crate::core::Context;
 use crate::{

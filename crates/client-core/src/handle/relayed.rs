@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ObserverStart, RelayRequest, RelayResponse, Snapshot, Watermark};
 use leasehold_protocol::{
-    self as protocol, Access, DelegationInfo, DelegationNumber, Height, Sequence, Token,
+    self as protocol, Access, DelegationInfo, DelegationNumber, Height, Sequence, Time, Token,
     UpdatePosition,
 };
 use rand::Rng;
@@ -19,14 +19,25 @@ use crate::{Conflict, ConnectionId, ConnectionState, Error, Event, Records, Stat
 /// The delay after every relay has failed in turn.
 const RETRY_SCHEDULE: Schedule =
     Schedule { initial: Duration::from_millis(100), max: Duration::from_secs(1) };
+/// The delay before each probe of the home relay, while the handle uses another.
+const PROBE_SCHEDULE: Schedule =
+    Schedule { initial: Duration::from_secs(4), max: Duration::from_secs(20) };
+/// The home relay has updates from its probe on. By this time the handle's position is among them.
+const RETURN_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct RelayLink {
     pub connection: Option<ConnectionId>,
     /// The relay has answered the last `Observe` with `Opened`.
     is_open: bool,
-    /// With `failure_count`, selects the relay. It is random, which spreads the spectators.
-    first_index: usize,
+    /// Both wrap around. The home relay is random, and the handle returns to it, which spreads the
+    /// spectators also after a restart.
+    index: usize,
+    home_index: usize,
+    /// A second connection, which shows whether the home relay serves the lineage.
+    probe: Option<ConnectionId>,
+    probe_backoff: Backoff,
+    return_time: Option<Time>,
     /// The failed connections since the last `Opened`.
     failure_count: usize,
     backoff: Backoff,
@@ -49,9 +60,16 @@ impl RelayLink {
         (!context.relays.addresses.is_empty()
             && Token::decode_unverified(encoding).is_ok_and(is_observer))
         .then(|| {
-            let first_index = context.environment.random.random::<u16>().into();
-            Box::new(Self { first_index, ..Self::default() })
+            let index = context.environment.random.random::<u16>().into();
+            Box::new(Self { index, home_index: index, ..Self::default() })
         })
+    }
+
+    fn end_probe(&mut self, context: &mut Context) {
+        if let Some(probe) = self.probe.take() {
+            context.relays.disconnect(&mut context.environment.network, probe);
+            self.probe_backoff.start_delay(&mut context.environment, PROBE_SCHEDULE, 0);
+        }
     }
 }
 
@@ -66,16 +84,34 @@ impl Handle {
     /// Returns whether the handle needs this call again on the next tick.
     pub(super) fn advance_relayed(&mut self, context: &mut Context) -> bool {
         let Phase::Relayed(link) = &mut self.phase else { return false };
-        let needs_tick = !link.is_open;
+        let now = context.environment.now;
+        let is_away = !(link.index.abs_diff(link.home_index))
+            .is_multiple_of(context.relays.addresses.len().max(1));
+        let needs_tick = !link.is_open || is_away;
+        let handle = self.outcomes.handle;
         if self.admission.get_close_reason().is_some() {
             self.advance_closing(context);
-        } else if link.connection.is_none() && link.backoff.is_due(context.environment.now) {
+        } else if link.connection.is_none() && link.backoff.is_due(now) {
             let Context { relays, environment, .. } = context;
-            let index = link.first_index + link.failure_count;
             let round = link.failure_count / relays.addresses.len();
-            link.connection =
-                Some(relays.connect_handle(environment, self.outcomes.handle, (index, round)));
+            link.connection = Some(relays.connect_handle(environment, handle, (link.index, round)));
             self.send_observe(context);
+        } else if link.return_time.is_some_and(|time| now >= time) {
+            link.index = link.home_index;
+            self.leave_relay(context);
+            context.environment.ready.push(handle);
+        } else if link.is_open
+            && is_away
+            && link.probe.is_none()
+            && link.probe_backoff.is_due(now)
+            && let Credential::Token(token) = &self.credential
+        {
+            let Context { relays, environment, .. } = context;
+            let probe = relays.connect_handle(environment, handle, (link.home_index, 0));
+            let min_delegation = self.outcomes.delegation;
+            let start = ObserverStart { position: None, min_delegation, is_subscribed: false };
+            environment.network.send(probe, &RelayRequest::Observe { token: token.clone(), start });
+            link.probe = Some(probe);
         }
         needs_tick
     }
@@ -102,18 +138,37 @@ impl Handle {
 
     pub(super) fn leave_relay(&mut self, context: &mut Context) {
         let Phase::Relayed(link) = &mut self.phase else { return };
-        link.is_open = false;
+        (link.is_open, link.return_time) = (false, None);
+        link.end_probe(context);
         if let Some(connection) = link.connection.take() {
             context.relays.disconnect(&mut context.environment.network, connection);
         }
+        self.answer_renewal(context, Ok(()));
     }
 
-    /// Takes the next relay.
-    pub fn fail_relay(&mut self, context: &mut Context, reason: String) {
+    pub fn handle_relay_failure(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        reason: String,
+    ) {
+        match &mut self.phase {
+            Phase::Relayed(link) if link.probe == Some(connection) => link.end_probe(context),
+            _ => self.fail_relay(context, reason),
+        }
+    }
+
+    /// Takes another relay.
+    fn fail_relay(&mut self, context: &mut Context, reason: String) {
         self.leave_relay(context);
-        self.answer_renewal(context, Ok(()));
         let Phase::Relayed(link) = &mut self.phase else { return };
         link.last_failure = Some(reason);
+        link.index += 1;
+        // A failed relay's spectators spread over all others.
+        if link.failure_count == 0 {
+            let other_count = context.relays.addresses.len().max(2) - 1;
+            link.index += usize::from(context.environment.random.random::<u16>()) % other_count;
+        }
         link.failure_count += 1;
         if link.failure_count.is_multiple_of(context.relays.addresses.len()) {
             link.backoff.start_delay(&mut context.environment, RETRY_SCHEDULE, 0);
@@ -122,8 +177,21 @@ impl Handle {
         context.environment.ready.push(self.outcomes.handle);
     }
 
-    pub fn handle_relay_response(&mut self, context: &mut Context, response: RelayResponse<'_>) {
+    pub fn handle_relay_response(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        response: RelayResponse<'_>,
+    ) {
         let Phase::Relayed(link) = &mut self.phase else { return };
+        // After a refusal, the relay closes the probe.
+        if link.probe == Some(connection) {
+            if let RelayResponse::Opened { .. } = response {
+                link.return_time = Some(context.environment.now + RETURN_DELAY);
+                link.end_probe(context);
+            }
+            return;
+        }
         let (environment, outcomes) = (&mut context.environment, &mut self.outcomes);
         match response {
             // Another relay's tail may have updates of a delegation that has been rolled back.
@@ -201,7 +269,10 @@ impl Handle {
         let state = Arc::new(State { is_committed, ..self.accept_snapshot(snapshot) });
         let Phase::Relayed(link) = &mut self.phase else { return };
         let was_open = std::mem::replace(&mut link.is_open, true);
-        link.first_index += std::mem::take(&mut link.failure_count);
+        if std::mem::take(&mut link.failure_count) > 0 {
+            link.probe_backoff = Backoff::default();
+            link.probe_backoff.start_delay(&mut context.environment, PROBE_SCHEDULE, 0);
+        }
         (link.backoff, link.opened_position) = (Backoff::default(), Some(state.get_position()));
         // Sets the starting point of the commits, unless the relay has named one.
         self.report_relayed_commit(context, Sequence::ZERO, Height(0));

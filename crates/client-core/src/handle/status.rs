@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{Assignment, Continuation, Presence, iterate_slots};
+use leasehold_protocol::{Assignment, Continuation, LeaseId, Presence, iterate_slots};
 
 use leasehold_protocol::Error::Unavailable;
 
@@ -14,7 +14,31 @@ use crate::executors::Condition;
 use crate::ledger::describe_cause;
 use crate::{ConnectionState, Error, Event, Started};
 
+/// What a handle's next events depend on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// It is open, and has not stalled.
+    Channel,
+    /// The delegation is active on this lease, as far as the handle knows.
+    UnreachedLease(LeaseId),
+    Ledger,
+}
+
 impl Handle {
+    pub fn get_source(&self, context: &Context) -> Source {
+        match &self.phase {
+            _ if self.recoverable.is_some() => Source::Ledger,
+            Phase::Active { channel: Channel::Finished, .. } => Source::Ledger,
+            Phase::Active { channel: channel @ Channel::Open(_), .. }
+                if channel.get_condition(&context.executors) != Some(Condition::Stalled) =>
+            {
+                Source::Channel
+            }
+            Phase::Active { assignment, .. } => Source::UnreachedLease(assignment.lease),
+            _ => Source::Ledger,
+        }
+    }
+
     pub(super) fn report_start(
         &mut self,
         context: &mut Context,

@@ -100,7 +100,7 @@ pub extern "C" fn leasehold_create_hosted_client(
         };
         let host = Host::new(config, to_time(now_ms))?;
         let relays = options.take_or("relays", Vec::new())?;
-        host.update_core(|core, _| core.set_relays(relays));
+        host.update_core(|core, _| core.set_relays(relays))?;
         let client = host.create_client();
         let (connections, ids) = Default::default();
         let connections = Connections { host, last_id: 0, connections, ids };

@@ -79,7 +79,7 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
             Sockets { driver, runtime, connector, ledger_addresses, tasks, received_bytes: 0 };
         Driver::new(config, Platform::Native(sockets), read_clock())
     });
-    driver.update_core(|core, _| core.set_relays(profile.relays.clone()));
+    driver.update_core(|core, _| core.set_relays(profile.relays.clone()))?;
     runtime.spawn(run_timer(Arc::downgrade(&driver)));
     Ok(driver)
 }

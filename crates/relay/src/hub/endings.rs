@@ -11,8 +11,8 @@ use leasehold_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use super::Context;
 use super::mirror::to_snapshot;
+use super::{Context, Purpose};
 use crate::{ObserverToken, encode_refusal};
 
 enum Lookup {
@@ -63,7 +63,7 @@ impl Endings {
         if matches!(*lookup, Lookup::Due(time) if context.now >= time) {
             *lookup = Lookup::Pending;
             let query = Query::Delegations { numbers: vec![number], with_keys: false };
-            context.start_query(origin, Some(number), query, None);
+            context.start_query(origin, Purpose::Ending(number), query, None);
         }
         if let Lookup::Known(ending) = lookup { Some(ending) } else { None }
     }
@@ -124,6 +124,11 @@ fn classify_end(
         return Some(Lookup::Known(Ending { info: Some(info), rollback: Vec::new() }));
     }
     let (number, credential) = (info.assignment.number, Credential::Token(token.encoding.clone()));
-    context.start_query(token.origin, Some(number), Query::Checkpoint(number), Some(credential));
+    context.start_query(
+        token.origin,
+        Purpose::Ending(number),
+        Query::Checkpoint(number),
+        Some(credential),
+    );
     Some(Lookup::Reverted(info))
 }

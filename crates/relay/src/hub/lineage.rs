@@ -5,19 +5,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_client_core::{
-    self as client, ConnectionState, Credential, Event, HandleId, HandleOptions, Reply,
-    RequestOptions, Target,
+    self as client, Credential, Event, HandleId, HandleOptions, Reply, RequestOptions, Source,
+    Target,
 };
-use leasehold_protocol::wire::{ObserverStart, RelayResponse, append_value, encode_value};
+use leasehold_protocol::wire::{ObserverStart, RelayResponse, append_value};
 use leasehold_protocol::{
-    Answer, Continuation, DelegationInfo, DelegationNumber, Error, PrincipalId, PublicKeys, Query,
-    Time, UpdatePosition,
+    Answer, Continuation, DelegationInfo, DelegationNumber, Error, PrincipalId, Query, Time,
+    UpdatePosition,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Context;
 use super::endings::Endings;
+use super::freshness::Freshness;
 use super::mirror::Mirror;
+use super::outcome::{Outcome, encode_conflict};
+use super::{Context, Purpose};
 use crate::{
     Audience, BROADCAST_TARGET_BYTES, Command, ObserverToken, SpectatorId, encode_refusal,
 };
@@ -26,8 +28,8 @@ use crate::{
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 /// The copy outlasts its last spectator by this time, so that one which reconnects can continue.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// After this time without a channel, the spectators try other relays, which may reach the executor.
-const UPSTREAM_TIMEOUT: Duration = Duration::from_secs(15);
+/// A lineage that has no delegation to open keeps its spectators waiting this long.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 
 struct Spectator {
     /// `None` until its first token has been accepted.
@@ -37,6 +39,7 @@ struct Spectator {
     is_subscribed: bool,
     min_delegation: DelegationNumber,
     progress: Progress,
+    is_reading: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -63,12 +66,6 @@ struct Upstream {
     is_token_refused: bool,
 }
 
-/// The last responses of a lineage that has its outcome.
-struct Outcome {
-    info: Option<Box<DelegationInfo>>,
-    payload: Bytes,
-}
-
 pub(super) struct Lineage {
     origin: DelegationNumber,
     owner: Option<PrincipalId>,
@@ -76,23 +73,21 @@ pub(super) struct Lineage {
     mirror: Mirror,
     endings: Endings,
     outcome: Option<Outcome>,
-    /// It is known to have no private record.
-    pub is_public: bool,
+    freshness: Freshness,
     spectators: FxHashMap<SpectatorId, Spectator>,
-    /// The spectators that are not attached, or have an unchecked token.
+    /// The spectators that are not attached, or have an unchecked token or a read.
     waiting: FxHashSet<SpectatorId>,
     /// Indexed by `is_subscribed`.
     outputs: [Output; 2],
-    /// The last ticks at which it had a spectator, and at which it was not reconnecting.
+    /// The last time at which it had a spectator, if only to refuse it.
     use_time: Time,
-    connection_time: Time,
     /// The relay cannot serve it. Its spectators get this error, and it is removed.
     pub failure: Option<Error>,
 }
 
 impl Lineage {
     pub fn new(context: &mut Context, origin: DelegationNumber) -> Self {
-        context.start_query(origin, None, Query::DelegationByOrigin(origin), None);
+        context.start_query(origin, Purpose::Owner, Query::DelegationByOrigin(origin), None);
         Self {
             origin,
             owner: None,
@@ -100,12 +95,11 @@ impl Lineage {
             mirror: Mirror::new(),
             endings: Endings::default(),
             outcome: None,
-            is_public: false,
+            freshness: Freshness::new(context, Source::Ledger),
             spectators: FxHashMap::default(),
             waiting: FxHashSet::default(),
             outputs: Default::default(),
             use_time: context.now,
-            connection_time: context.now,
             failure: None,
         }
     }
@@ -116,10 +110,17 @@ impl Lineage {
         unchecked_token: (Arc<ObserverToken>, Time),
         ObserverStart { position, min_delegation, is_subscribed }: ObserverStart,
     ) {
+        self.use_time = unchecked_token.1;
         let (unchecked_token, progress) =
             (Some(unchecked_token), position.map_or(Progress::New, Progress::At));
-        let spectator =
-            Spectator { token: None, unchecked_token, is_subscribed, min_delegation, progress };
+        let spectator = Spectator {
+            token: None,
+            unchecked_token,
+            is_subscribed,
+            min_delegation,
+            progress,
+            is_reading: false,
+        };
         self.spectators.insert(id, spectator);
         self.waiting.insert(id);
     }
@@ -146,33 +147,57 @@ impl Lineage {
         }
     }
 
-    pub fn answer_read(&mut self, context: &mut Context, id: SpectatorId) {
-        self.flush_outputs(context, Time::MAX);
-        context.send_command(id, Command::AnswerRead(id, self.mirror.encode_snapshot()));
+    pub fn start_read(&mut self, id: SpectatorId) {
+        if let Some(spectator) = self.spectators.get_mut(&id) {
+            spectator.is_reading = true;
+            self.waiting.insert(id);
+        }
     }
 
-    /// `ending` names the delegation whose end was looked up. It is `None` for the owner's lookup.
+    /// Returns whether the spectator has no unanswered read.
+    fn answer_read(&mut self, context: &mut Context, id: SpectatorId) -> bool {
+        let has_current_copy = self.get_current_position().is_some();
+        let Some(spectator) = self.spectators.get_mut(&id).filter(|spectator| spectator.is_reading)
+        else {
+            return true;
+        };
+        if has_current_copy {
+            spectator.is_reading = false;
+            self.flush_outputs(context, Time::MAX);
+            context.send_command(id, Command::AnswerRead(id, self.mirror.encode_snapshot()));
+        }
+        has_current_copy
+    }
+
+    /// Returns `None` unless an open channel keeps the copy current.
+    fn get_current_position(&self) -> Option<UpdatePosition> {
+        self.mirror.get_live_position().filter(|_| self.freshness.source == Source::Channel)
+    }
+
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
-        ending: Option<DelegationNumber>,
+        purpose: Purpose,
         reply: client::Result<Reply>,
     ) {
-        match (ending, reply) {
-            (Some(number), reply) => {
-                if let Some(Upstream { token, .. }) = &self.upstream {
-                    self.endings.handle_reply(context, token, number, reply);
-                }
+        let result = match (purpose, reply, &self.upstream, &mut self.outcome) {
+            (Purpose::Ending(number), reply, Some(Upstream { token, .. }), _) => {
+                return self.endings.handle_reply(context, token, number, reply);
             }
-            (None, Ok(Reply::Answer(_, Answer::Delegations(mut found)))) => {
+            (Purpose::Conflict, Ok(reply), Some(Upstream { token, .. }), Some(outcome)) => {
+                outcome.handle_reply(context, token, reply)
+            }
+            (Purpose::Owner, Ok(Reply::Answer(_, Answer::Delegations(mut found))), ..) => {
                 self.owner = found.pop().flatten().map(|info| info.owner);
                 if self.owner.is_none() {
                     self.failure = Some(Error::NotFound(format!("delegation {}", self.origin)));
                 }
+                return;
             }
-            (None, reply) => {
-                self.fail(&reply.err().unwrap_or_else(client::Error::unexpected_response))
-            }
+            (_, reply, ..) => reply.and(Err(client::Error::unexpected_response())),
+        };
+        if let Err(error) = result {
+            self.fail(&error);
         }
     }
 
@@ -180,14 +205,8 @@ impl Lineage {
         if self.failure.is_some() {
             return;
         }
-        match (event, &self.upstream) {
-            (Event::Closed(reason), _) => return self.handle_close(context, reason),
-            (Event::Opened(_), Some(upstream)) => {
-                self.is_public = context.core.get_privacy(upstream.handle).is_some_and(|privacy| {
-                    privacy.private_prefixes.is_empty() && *privacy.public == PublicKeys::All
-                });
-            }
-            _ => {}
+        if let Event::Closed(reason) = event {
+            return self.handle_close(context, reason);
         }
         let encoding = match self.mirror.apply_event(event, next) {
             Ok(encoding) => encoding,
@@ -211,25 +230,21 @@ impl Lineage {
                 .as_ref()
                 .is_some_and(|end| matches!(end.continuation, Continuation::Terminal(_)))
         };
-        let (info, response) = match reason {
+        let payload = match reason {
             client::Error::Ended(info) if is_terminal(info) => {
-                let info = Box::new(DelegationInfo::clone(info));
-                (Some(info.clone()), RelayResponse::Finished(info))
+                self.outcome.insert(Outcome::new(info.clone())).encode_finish()
             }
+            // The handle has no outcome to show, so later spectators get a new one.
             client::Error::Conflict(conflict) => {
-                let client::Records { height, keys, records } = conflict.records.clone();
-                let (delegation, changed_keys) =
-                    (conflict.delegation, conflict.changed_keys.clone());
-                (None, RelayResponse::Conflict { delegation, changed_keys, height, keys, records })
+                self.fail(reason);
+                encode_conflict(conflict)
             }
             // This includes the end of the handle's token, which says nothing about the other tokens.
             _ => return self.fail(reason),
         };
         // A broadcast, because a spectator that its shard has interrupted must catch up first.
-        let payload = encode_value(&response);
         self.outputs.iter_mut().for_each(|output| output.payload.extend_from_slice(&payload));
         self.flush_outputs(context, Time::MAX);
-        self.outcome = Some(Outcome { info, payload: payload.into() });
     }
 
     fn fail(&mut self, cause: &client::Error) {
@@ -275,7 +290,7 @@ impl Lineage {
                 slot: None,
                 is_subscribed: true,
                 revokes_automatically: false,
-                request: RequestOptions { timeout: UPSTREAM_TIMEOUT, ..Default::default() },
+                request: RequestOptions { timeout: OPEN_TIMEOUT, ..Default::default() },
                 ..Default::default()
             };
             let (target, credential) =
@@ -299,12 +314,25 @@ impl Lineage {
     /// Broadcasts what is due, and advances the waiting spectators.
     pub fn advance(&mut self, context: &mut Context) {
         self.flush_outputs(context, context.now);
-        let Some(owner) = self.owner else { return };
-        for id in std::mem::take(&mut self.waiting) {
-            let is_settled = self.check_new_token(context, id, owner) && self.catch_up(context, id);
-            if !is_settled && self.spectators.contains_key(&id) {
-                self.waiting.insert(id);
+        let upstream = self.upstream.as_ref();
+        let source =
+            upstream.map_or(Source::Ledger, |upstream| context.core.get_source(upstream.handle));
+        let is_fresh = self.freshness.confirm_source(context, source);
+        if let Some(owner) = self.owner {
+            for id in std::mem::take(&mut self.waiting) {
+                let is_settled = self.check_new_token(context, id, owner)
+                    && self.catch_up(context, id)
+                    && self.answer_read(context, id);
+                if !is_settled && self.spectators.contains_key(&id) {
+                    self.waiting.insert(id);
+                }
             }
+        }
+        // The handle keeps trying, so the spectators can return if no other relay serves them.
+        if !is_fresh && !self.spectators.is_empty() {
+            let peer = if source == Source::Ledger { "the ledger" } else { "the executor" };
+            let message = format!("the relay cannot reach {peer} for delegation {}", self.origin);
+            self.close_spectators(context, Error::Unavailable(message));
         }
     }
 
@@ -342,13 +370,14 @@ impl Lineage {
 
     /// Sends what leads from the spectator's position to the present. Returns false if it must wait.
     fn catch_up(&mut self, context: &mut Context, id: SpectatorId) -> bool {
+        let current_position = self.get_current_position();
         let spectator = self.spectators.get_mut(&id).expect("its token has just been checked");
-        let live_position = self
-            .mirror
-            .get_live_position()
-            .filter(|live| live.delegation >= spectator.min_delegation);
+        let live_position =
+            current_position.filter(|live| live.delegation >= spectator.min_delegation);
         if let Progress::At(position @ UpdatePosition { delegation, .. }) = spectator.progress
-            && live_position.is_none_or(|live| live.delegation != delegation)
+            && (self.mirror.get_live_position()).is_none_or(|live| {
+                live.delegation != delegation || delegation < spectator.min_delegation
+            })
         {
             let Some(ending) = self.endings.find_ending(context, self.origin, delegation) else {
                 return false;
@@ -368,15 +397,21 @@ impl Lineage {
         if let Progress::Attached = progress {
             return true;
         }
-        if let Some(Outcome { info, payload }) = &self.outcome {
+        if let (Some(outcome), Some(upstream)) = (&mut self.outcome, &self.upstream) {
             let mut output = Vec::new();
-            if let (Progress::After(_), Some(info)) = (progress, info.clone()) {
+            if let Progress::New = progress {
+                output = outcome.encode_finish();
+            } else {
+                let Some(response) = outcome.find_last_response(context, &upstream.token) else {
+                    return false;
+                };
+                let info = Box::new((*outcome.info).clone());
                 append_value(
                     &mut output,
                     &RelayResponse::Ended { info, has_dropped_updates: true },
                 );
+                output.extend(response);
             }
-            output.extend_from_slice(payload);
             self.close_spectator(context, id, output.into());
             return true;
         }
@@ -426,13 +461,8 @@ impl Lineage {
         if !self.spectators.is_empty() {
             self.use_time = now;
         }
-        if self.mirror.connection_state != ConnectionState::Reconnecting
-            || self.mirror.get_live_position().is_none()
-        {
-            self.connection_time = now;
-        }
-        if now - self.connection_time > UPSTREAM_TIMEOUT || now - self.use_time > IDLE_TIMEOUT {
-            self.fail(&client::Error::Timeout("it has no channel to the executor".to_owned()));
+        if now - self.use_time > IDLE_TIMEOUT {
+            self.fail(&client::Error::Timeout("it has no spectator".to_owned()));
         }
         let used_numbers: FxHashSet<_> = (self.waiting.iter())
             .filter_map(|id| match self.spectators[id].progress {
@@ -443,12 +473,17 @@ impl Lineage {
         self.endings.remove_unused(|number| used_numbers.contains(&number));
     }
 
-    /// Ends its spectators with `error`, and releases its handle.
-    pub fn release(self, context: &mut Context, error: Error) {
+    fn close_spectators(&mut self, context: &mut Context, error: Error) {
         let payload = encode_refusal(error);
-        for id in self.spectators.into_keys() {
+        self.waiting.clear();
+        for (id, _) in self.spectators.drain() {
             context.close_spectator(id, payload.clone());
         }
+    }
+
+    /// Ends its spectators with `error`, and releases its handle.
+    pub fn release(mut self, context: &mut Context, error: Error) {
+        self.close_spectators(context, error);
         if let Some(Upstream { handle, .. }) = self.upstream {
             context.core.release_handle(handle);
             context.origins.remove(&handle);

@@ -21,7 +21,7 @@ pub(super) struct Mirror {
     /// The last responses of these kinds.
     started: Vec<u8>,
     committed: Vec<u8>,
-    pub connection_state: ConnectionState,
+    connection_state: ConnectionState,
     standby: Option<String>,
     /// The cached result of `encode_opening`.
     opening: Option<Bytes>,
@@ -165,9 +165,8 @@ impl Mirror {
         self.opening.clone().unwrap_or_default()
     }
 
-    /// Returns nothing between two delegations.
     pub fn encode_snapshot(&self) -> Bytes {
-        let Some(state) = self.state.as_ref().filter(|_| self.is_live) else { return Bytes::new() };
+        let state = self.state.as_ref().expect("only a live copy is read");
         let (snapshot, is_committed) = (to_snapshot(state), state.is_committed);
         encode_value(&RelayResponse::Snapshot { snapshot, is_committed }).into()
     }

@@ -1,8 +1,10 @@
 //! Follows the lineages that spectators observe, through the same client core as every SDK.
 
 mod endings;
+mod freshness;
 mod lineage;
 mod mirror;
+mod outcome;
 mod rights;
 
 use std::time::Duration;
@@ -13,6 +15,7 @@ use leasehold_protocol::wire::{RelayResponse, RelayStatus, RequestId, encode_val
 use leasehold_protocol::{ChainId, DelegationNumber, Error, Query, Time, VersionRange};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::freshness::Renewals;
 use self::lineage::Lineage;
 use self::rights::{QUERY_OPTIONS, Rights};
 use crate::{Command, Request, SpectatorId, encode_refusal};
@@ -28,16 +31,25 @@ pub struct HubConfig {
     pub seed: [u8; 32],
 }
 
+/// What a lineage's query looks up.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Owner,
+    Ending(DelegationNumber),
+    Conflict,
+}
+
 /// Everything that a lineage can act on.
 struct Context {
     now: Time,
     core: Core,
     rights: Rights,
+    renewals: Renewals,
     /// The origin of each handle and of each spectator.
     origins: FxHashMap<HandleId, DelegationNumber>,
     spectators: FxHashMap<SpectatorId, DelegationNumber>,
-    /// The origin of each pending query, and the delegation whose end it looks up.
-    queries: FxHashMap<RequestId, (DelegationNumber, Option<DelegationNumber>)>,
+    /// The origin of each pending query.
+    queries: FxHashMap<RequestId, (DelegationNumber, Purpose)>,
     /// By shard.
     commands: Vec<Vec<Command>>,
 }
@@ -46,13 +58,13 @@ impl Context {
     fn start_query(
         &mut self,
         origin: DelegationNumber,
-        ending: Option<DelegationNumber>,
+        purpose: Purpose,
         query: Query,
         credential: Option<Credential>,
     ) {
         let request =
             self.core.start_query(self.now, query, credential, Default::default(), QUERY_OPTIONS);
-        self.queries.insert(request, (origin, ending));
+        self.queries.insert(request, (origin, purpose));
     }
 
     fn send_command(&mut self, id: SpectatorId, command: Command) {
@@ -96,12 +108,22 @@ impl Hub {
             connections_per_executor: 1,
             seed,
         };
-        let (rights, origins, spectators, queries, lineages, changed) = Default::default();
+        let (rights, renewals, origins, spectators, queries, lineages, changed) =
+            Default::default();
         let (core, commands) = (Core::new(core_config, now), vec![Vec::new(); shard_count]);
         Self {
             name,
             max_spectators,
-            context: Context { now, core, rights, origins, spectators, queries, commands },
+            context: Context {
+                now,
+                core,
+                rights,
+                renewals,
+                origins,
+                spectators,
+                queries,
+                commands,
+            },
             lineages,
             changed,
             next_tick: now,
@@ -150,7 +172,10 @@ impl Hub {
                     .add_spectator(id, (token, now), start);
                 self.changed.insert(origin);
             }
-            (Request::Read, Some(lineage)) => lineage.answer_read(&mut self.context, id),
+            (Request::Read, Some(lineage)) => {
+                lineage.start_read(id);
+                self.changed.extend(origin);
+            }
             (Request::RenewToken(token), Some(lineage)) => {
                 lineage.renew_token(&mut self.context, id, token);
                 self.changed.extend(origin);
@@ -185,11 +210,10 @@ impl Hub {
         let was_current = self.context.rights.is_current(self.context.now);
         self.context.now = now;
         if was_current && !self.context.rights.is_current(now) {
-            tracing::warn!("no block for one lease TTL: suspending private delegations");
-            let private = self.lineages.extract_if(|_, lineage| !lineage.is_public);
-            private.for_each(|(_, lineage)| {
-                lineage.release(&mut self.context, create_staleness_error())
-            });
+            tracing::warn!("no block for one lease TTL: sending all spectators to other relays");
+            for (_, lineage) in self.lineages.drain() {
+                lineage.release(&mut self.context, create_staleness_error());
+            }
         }
     }
 
@@ -197,6 +221,7 @@ impl Hub {
         self.set_time(now);
         self.context.core.handle_timeout(now);
         self.context.rights.start_due_poll(now, &mut self.context.core);
+        self.context.renewals.start_due_poll(now, &mut self.context.core);
         self.handle_replies();
         self.handle_events();
         if now >= self.next_tick {
@@ -224,10 +249,12 @@ impl Hub {
             if context.rights.is_pending(request) {
                 context.rights.complete_poll(reply);
                 self.lineages.values_mut().for_each(|lineage| lineage.check_tokens(context));
-            } else if let Some((origin, ending)) = context.queries.remove(&request)
+            } else if context.renewals.is_pending(request) {
+                context.renewals.complete_poll(reply);
+            } else if let Some((origin, purpose)) = context.queries.remove(&request)
                 && let Some(lineage) = self.lineages.get_mut(&origin)
             {
-                lineage.handle_reply(context, ending, reply);
+                lineage.handle_reply(context, purpose, reply);
                 self.changed.insert(origin);
             }
         }

@@ -26,7 +26,7 @@ pub(super) struct Rights {
     pending_poll: Option<RequestId>,
     /// When the last poll started, and the last one that was answered.
     poll_time: Time,
-    answered_poll_time: Time,
+    pub answered_poll_time: Time,
 }
 
 impl Rights {

@@ -33,13 +33,12 @@ impl Socket {
         Ok(Self { stream, codec, unsent: Vec::new(), is_closing: false, _permit: permit })
     }
 
-    /// Returns whether all output has been sent.
-    pub fn flush_output(&mut self) -> io::Result<bool> {
+    pub fn flush_output(&mut self) -> io::Result<()> {
         if !self.unsent.is_empty() {
             let length = write_bytes(&self.stream, &self.unsent)?;
             self.unsent.drain(..length);
             if !self.unsent.is_empty() {
-                return Ok(false);
+                return Ok(());
             }
             self.unsent = Vec::new();
         }
@@ -47,7 +46,7 @@ impl Socket {
         if std::mem::take(&mut self.is_closing) {
             self.stream.shutdown(Shutdown::Write)?;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Reads once. Returns the completed payloads, or `None` if there is no input.

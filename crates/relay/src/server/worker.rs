@@ -16,7 +16,7 @@ use rustc_hash::FxHashSet;
 
 use super::Input;
 use super::socket::Socket;
-use crate::{Command, Shard};
+use crate::{Command, Shard, Transport};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 const READ_BUFFER_BYTES: usize = 4 * 1024;
@@ -173,8 +173,11 @@ impl EventLoop {
     /// An error means that the connection is over.
     fn serve_socket(&mut self, slot: usize) -> io::Result<()> {
         let Some(socket) = self.shard.get_transport(slot) else { return Ok(()) };
+        socket.flush_output()?;
+        self.shard.send_queued(slot);
+        let socket = self.shard.get_transport(slot).expect("sending removes no connection");
         // With unsent output, a writable event follows.
-        if socket.flush_output()?
+        if socket.count_unsent_bytes() == 0
             && let Some(payloads) = socket.read_payloads(&mut [0; READ_BUFFER_BYTES])?
         {
             self.ready_slots.push_slot(slot);

@@ -1,7 +1,7 @@
-//! A model of the ledger and the executors, with one lineage of one private record.
+//! A model of the ledger and the executors, with one lineage of one record.
 
 use leasehold_client_core::Peer;
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, RENEWAL_BLOCKS};
 use leasehold_protocol::wire::*;
 use leasehold_protocol::*;
 
@@ -24,6 +24,13 @@ pub struct Backend {
     pub now: Time,
     /// By number, from `ORIGIN` on.
     pub delegations: Vec<Delegation>,
+    pub is_public: bool,
+    /// That of the next delegation.
+    pub lease: LeaseId,
+    /// When the executors died, if they did.
+    pub death_height: Option<Height>,
+    /// Whether a message follows each update.
+    pub sends_messages: bool,
 }
 
 /// A relay's connection to a ledger node or an executor.
@@ -69,8 +76,10 @@ impl Delegation {
 }
 
 impl Backend {
-    pub fn new(now: Time) -> Self {
-        let mut backend = Self { now, delegations: Vec::new() };
+    pub fn new(now: Time, is_public: bool) -> Self {
+        let (delegations, lease, death_height, sends_messages) =
+            (Vec::new(), LeaseId(1), None, false);
+        let mut backend = Self { now, delegations, is_public, lease, death_height, sends_messages };
         backend.start_delegation(vec![now]);
         backend
     }
@@ -90,7 +99,7 @@ impl Backend {
     fn start_delegation(&mut self, history: Vec<Time>) -> Assignment {
         let (number, start_height) =
             (DelegationNumber(ORIGIN.0 + self.delegations.len() as u64), self.get_height());
-        let assignment = Assignment { number, origin: ORIGIN, lease: LeaseId(1), start_height };
+        let assignment = Assignment { number, origin: ORIGIN, lease: self.lease, start_height };
         let (slot_generations, upgrade, public, slots) = Default::default();
         let (recovery_timeout_ms, program, revoke_height, end, keys, group) = Default::default();
         let (temporary, program_error, upgrade_error, standby, prefixes, region) =
@@ -103,7 +112,7 @@ impl Backend {
                 has_standby: false, reassigns: false, slot_generations, recovery_timeout_ms, program, upgrade, is_recorded: false,
             },
             committed_sequence: Sequence(history.len() as u64 - 1), committed_height: start_height,
-            private_prefixes: KeyList::new(["secret"]).unwrap(), is_reserved: false,
+            private_prefixes: KeyList::new(&["secret"][usize::from(self.is_public)..]).unwrap(), is_reserved: false,
             revoke_height, slots, end, keys, group, temporary, program_error, upgrade_error, standby,
             prefixes, public, region,
         };
@@ -231,6 +240,14 @@ impl Backend {
                 );
                 let update = UpdateEntry { sequence, cause: UpdateCause::Slot(0), delta: &delta };
                 link.send_encoding(encode_value(&ExecutorResponse::Update { channel, update }));
+                if self.sends_messages {
+                    let (writer, payload) = (None, &b"goal"[..]);
+                    link.send_encoding(encode_value(&ExecutorResponse::Message {
+                        channel,
+                        writer,
+                        payload,
+                    }));
+                }
             }
             let DelegationInfo { committed_sequence: sequence, committed_height: height, .. } =
                 delegation.info;
@@ -255,6 +272,18 @@ impl Backend {
                 idle_ms,
             };
             link.send_encoding(encode_value(&heartbeat));
+        }
+    }
+
+    #[rustfmt::skip]
+    fn describe_lease(&self, id: LeaseId) -> LeaseInfo {
+        let height = self.get_height();
+        let renewal_height = self.death_height.unwrap_or(Height(height.0 - height.0 % RENEWAL_BLOCKS));
+        LeaseInfo {
+            id, executor: "executor".to_owned(), address: format!("executor-{id}:1"), capacity: 1,
+            delegation_count: 1, capacity_bytes: u64::MAX, byte_count: 0, renewal_height,
+            expiry_height: Height::MAX, is_draining: false, is_cordoned: false, region: None, zone: None,
+            utilization_percent: 0, versions: Default::default(),
         }
     }
 
@@ -289,13 +318,13 @@ impl Backend {
                     }
                 }))
             }
-            #[rustfmt::skip]
-            Query::Leases(_) => Answer::Leases(vec![LeaseInfo {
-                id: LeaseId(1), executor: "executor".to_owned(), address: "executor:1".to_owned(), capacity: 1,
-                delegation_count: 1, capacity_bytes: u64::MAX, byte_count: 0, renewal_height: self.get_height(),
-                expiry_height: Height::MAX, is_draining: false, is_cordoned: false, region: None, zone: None,
-                utilization_percent: 0, versions: Default::default(),
-            }]),
+            Query::Leases(Some(ids)) => {
+                Answer::Leases(ids.into_iter().map(|id| self.describe_lease(id)).collect())
+            }
+            Query::Records(keys) => Answer::Records(Records {
+                values: keys.iter().map(|_| Some(b"changed")).collect(),
+                metadata: keys.iter().map(|_| RecordMetadata::default()).collect(),
+            }),
             query => panic!("unexpected query {query:?}"),
         }
     }

@@ -19,6 +19,7 @@ pub struct Checker {
     is_checking: bool,
     pub close_reason: Option<Error>,
     pub update_count: usize,
+    pub message_count: usize,
     pub gap_count: usize,
     pub rollback_count: usize,
 }
@@ -36,7 +37,7 @@ impl Checker {
         assert!(self.close_reason.is_none(), "{event:?} follows Closed");
         let position = self.copy.as_ref().map(State::get_position);
         let description = match &event {
-            Event::Update(_) | Event::Committed { .. } => None,
+            Event::Update(_) | Event::Committed { .. } | Event::Message { .. } => None,
             Event::Opened(state) => Some(format!("Opened {:?}", state.get_position())),
             Event::Ended(info) => Some(format!("Ended {} {:?}", info.assignment.number, info.end)),
             event => Some(format!("{event:?}").chars().take(80).collect()),
@@ -52,6 +53,7 @@ impl Checker {
                 self.update_count += 1;
                 self.check_copy(backend);
             }
+            Event::Message { .. } => self.message_count += 1,
             Event::UpdatesDropped => {
                 (self.is_told_of_gap, self.gap_count) = (true, self.gap_count + 1)
             }
