@@ -187,7 +187,8 @@ const struct LeaseholdEvent *leasehold_poll_event(const struct LeaseholdClient *
 // Creates a client that does no I/O. `now_ms` is a reading of a monotonic clock. It takes ownership
 // of `options`, a map with `chain_id`, `node_count`, a `seed` of 32 random bytes, and optionally
 // `key`, `token`, `timeout_ms`, the `archive_count` of further nodes, and the addresses of `relays`.
-// Returns null after an error.
+// With `has_proxy`, each connection to one of the `node_count` nodes may reach any, and an address may
+// be a path under the proxy's URL. Returns null after an error.
 struct LeaseholdClient *leasehold_create_hosted_client(struct LeaseholdValue *options,
                                                        double now_ms);
 
@@ -217,9 +218,9 @@ const struct LeaseholdValue *leasehold_take_output(const struct LeaseholdClient 
                                                    uint64_t connection);
 
 // Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
-// map with the path of a `profile`. Instead, it may have a profile's `chain_id` and `voters`, and
-// optionally its `replicas`, `archives` and `relays`, and the path of its `ca`. `key`, `token` and
-// `timeout_ms` are optional with both. Returns null after an error.
+// map with the path of a `profile`. Instead, it may have a profile's `chain_id` and its `url` or
+// `voters`, optionally with `replicas`, `archives` and `relays`, and the path of its `ca`. `key`,
+// `token` and `timeout_ms` are optional with both. Returns null after an error.
 struct LeaseholdClient *leasehold_create_client(struct LeaseholdValue *options);
 
 // Returns an empty transaction, for the `leasehold_append_*` operations. It is a byte string.

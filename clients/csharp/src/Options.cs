@@ -2,13 +2,16 @@ namespace Leasehold;
 
 // A property that is null has the core's default.
 
-/// <summary>Either <see cref="Profile"/>, or <see cref="ChainId"/> and <see cref="Voters"/>.</summary>
+/// <summary>Either <see cref="Profile"/>, or <see cref="ChainId"/> with <see cref="Url"/> or <see cref="Voters"/>.</summary>
 public sealed class ClientOptions
 {
     /// <summary>The path of a profile, which names the nodes and may name a key.</summary>
     public string? Profile { get; set; }
 
     public string? ChainId { get; set; }
+
+    /// <summary>The URL of a proxy or a load balancer. It replaces all the lists of addresses.</summary>
+    public string? Url { get; set; }
 
     /// <summary>The <c>host:port</c> on which each voter serves clients, by index.</summary>
     public IReadOnlyList<string>? Voters { get; set; }
@@ -37,6 +40,7 @@ public sealed class ClientOptions
     {
         ["profile"] = Profile,
         ["chain_id"] = ChainId,
+        ["url"] = Url,
         ["voters"] = Voters,
         ["replicas"] = Replicas,
         ["archives"] = Archives,

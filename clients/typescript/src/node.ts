@@ -51,14 +51,18 @@ interface Profile {
 
 function parseProfile(text: string): Profile {
   const { version, chain_id: chainId, ...fields } = parse(text);
-  const { http, archives = [], relays = [], key, ca, ...others } = fields;
+  const { url, http = url && [url], archives = [], relays = [], key, ca, ...others } = fields;
   if (version !== PROFILE_VERSION) throw new Error(`expected version = ${String(PROFILE_VERSION)}`);
   const unknownKey = Object.keys(others).find((name) => !["voters", "replicas"].includes(name));
   if (unknownKey !== undefined) throw new Error(`the key "${unknownKey}" is unknown`);
+  if (url !== undefined && Object.keys(fields).some((name) => !["url", "key", "ca"].includes(name)))
+    throw new Error("url replaces voters, replicas, archives, relays and http: remove them");
+  if (ca !== undefined && isText(url) && /^(http|ws):/i.test(url))
+    throw new Error("with ca, every connection uses TLS, so url must be an https URL");
   if (!isText(chainId)) throw new Error("expected chain_id, as text");
   if (!isTextList(http) || http.length === 0)
     throw new Error(
-      "expected http, the list of the ledger nodes' base URLs: this SDK connects to them, not to voters",
+      "expected http, the list of the ledger nodes' base URLs, or url: this SDK connects to them, not to voters",
     );
   if ((key !== undefined && !isText(key)) || (ca !== undefined && !isText(ca)))
     throw new Error("key and ca must be paths, or absent");

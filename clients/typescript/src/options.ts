@@ -4,11 +4,14 @@ import type { Transaction } from "./transaction.js";
 
 export interface ClientOptions {
   chainId: string;
-  /** The base URL of each ledger node's HTTP API: the voters by index, then the replicas. */
+  /**
+   * The one URL of a proxy or a load balancer, through which the client also finds the archives and
+   * the relays. Or the base URL of each ledger node's HTTP API: the voters by index, then the replicas.
+   */
   ledgerUrls: readonly string[];
   /** The same for the archives, which `followChanges` and `readHistory` need. */
   archiveUrls?: readonly string[];
-  /** The `host:port` of each relay. With any, `join` with an observer's token uses no executor. */
+  /** The `host:port`, URL or path of each relay. With any, `join` with an observer's token uses no executor. */
   relays?: readonly string[];
   /** The contents of a `.key` file. Without it the client can read, and join with a token. */
   key?: string;

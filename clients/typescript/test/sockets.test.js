@@ -7,6 +7,12 @@ import { Socket } from "../dist/core/sockets.js";
 import { createNodeSocket } from "../dist/node-sockets.js";
 
 const ignoreError = () => undefined;
+const attemptConnection = (url) =>
+  new Promise((resolve) => {
+    const finishAttempt = () => resolve([socket.isOpen, socket.close()][0]);
+    const listener = { handleOpen: finishAttempt, handleDisconnect: finishAttempt };
+    const socket = new Socket(url, undefined, listener);
+  });
 
 test("a Node client has one lookup of a name in flight", async (context) => {
   const lookups = [dns, dns.promises].map(
@@ -36,7 +42,10 @@ test("a Node client gives each address longer after a failed connection", async 
 
 test("a browser attempts no WebSocket to a failing server until it answers a request", async (context) => {
   let [socketCount, isReachable] = [0, false];
-  context.mock.method(globalThis, "fetch", async () => assert.ok(isReachable));
+  context.mock.method(globalThis, "fetch", async () => {
+    assert.ok(isReachable);
+    return { status: 0 };
+  });
   globalThis.WebSocket = class {
     constructor() {
       socketCount++;
@@ -44,17 +53,34 @@ test("a browser attempts no WebSocket to a failing server until it answers a req
     }
     close = ignoreError;
   };
-  const attemptConnection = () =>
-    new Promise((resolve) => {
-      const finishAttempt = () => resolve([socket.isOpen, socket.close()][0]);
-      const listener = { handleOpen: finishAttempt, handleDisconnect: finishAttempt };
-      const socket = new Socket("ws://down.localhost:1/", undefined, listener);
-    });
-  for (let count = 0; count < 20; count++) assert.equal(await attemptConnection(), false);
+  const url = "ws://down.localhost:1/";
+  for (let count = 0; count < 20; count++) assert.equal(await attemptConnection(url), false);
   assert.equal(socketCount, 2);
   isReachable = true;
-  assert.equal(await attemptConnection(), true);
+  assert.equal(await attemptConnection(url), true);
 });
+
+for (const origin of ["its own", "another"])
+  test(`a browser waits while a proxy of ${origin} origin answers for a dead server`, async (context) => {
+    let [socketCount, isReachable] = [0, false];
+    context.mock.method(globalThis, "fetch", async (_, { mode }) => {
+      if (origin === "another" && mode === "no-cors") return { status: 0 };
+      assert.ok(isReachable || origin === "its own");
+      return { status: isReachable ? 400 : 502 };
+    });
+    globalThis.WebSocket = class {
+      constructor() {
+        socketCount++;
+        queueMicrotask(() => (isReachable ? this.onopen() : this.onclose()));
+      }
+      close = ignoreError;
+    };
+    const url = "ws://proxy.localhost:2/";
+    for (let count = 0; count < 20; count++) assert.equal(await attemptConnection(url), false);
+    assert.equal(socketCount, origin === "another" ? 3 : 2);
+    isReachable = true;
+    assert.equal(await attemptConnection(url), true);
+  });
 
 test("a browser with createSocket probes the URL that its WebSockets fail on", async (context) => {
   let socketCount = 0;

@@ -183,6 +183,8 @@ pub struct Lease {
     pub id: u64,
     pub executor: String,
     pub address: String,
+    /// Replaces `address` for clients.
+    pub public_address: Option<String>,
     pub capacity: u32,
     pub delegation_count: u32,
     pub capacity_bytes: u64,
@@ -346,6 +348,7 @@ impl From<&LeaseInfo> for Lease {
             id: lease.id.0,
             executor: lease.executor.clone(),
             address: lease.address.clone(),
+            public_address: lease.public_address.clone(),
             capacity: lease.capacity,
             delegation_count: lease.delegation_count,
             capacity_bytes: lease.capacity_bytes,

@@ -14,6 +14,7 @@ mod init;
 mod logging;
 mod lossy_writer;
 mod node;
+mod node_connections;
 mod operator;
 mod signals;
 mod sink;

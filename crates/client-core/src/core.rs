@@ -19,9 +19,9 @@ use crate::ledger::{Ledger, Pool};
 use crate::orphans::Orphans;
 use crate::relays::Relays;
 use crate::{
-    Action, CallKind, ConnectionId, ConnectionState, Credential, Error, Event, HandleOptions,
-    ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Source, Started, State,
-    Target, TransactionBuffer, TransactionNumber,
+    Action, AddressScope, CallKind, ConnectionId, ConnectionState, Credential, Error, Event,
+    HandleOptions, ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Source,
+    Started, State, Target, TransactionBuffer, TransactionNumber,
 };
 
 /// The resolution of all timeouts. Normal progress never waits for a tick.
@@ -117,6 +117,17 @@ impl Core {
         addresses.iter().try_for_each(|address| crate::relays::check_address(address))?;
         self.context.relays.addresses = addresses;
         Ok(())
+    }
+
+    /// The default is `Direct`. It follows [`set_relays`](Self::set_relays), and precedes the first
+    /// request. With `Proxy`, a client that has no archives or no relays asks the ledger for them.
+    pub fn set_address_scope(&mut self, scope: AddressScope) {
+        let Context { environment, ledger, relays, .. } = &mut self.context;
+        environment.network.scope = scope;
+        if scope == AddressScope::Proxy {
+            ledger.use_load_balancer();
+            relays.start_discovery();
+        }
     }
 
     pub fn get_chain_id(&self) -> ChainId {

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::wire::{ExecutorRequest, ExecutorResponse, decode_messages};
+use leasehold_protocol::wire::{
+    ExecutorRequest, ExecutorResponse, LedgerResponse, decode_messages,
+};
 use leasehold_protocol::{Error, Time};
 use smallvec::SmallVec;
 
@@ -95,7 +97,13 @@ impl Core {
                 (Frame::Hello(result), None) => result?,
                 (Frame::Messages(payload), Some(source)) => {
                     for response in decode_messages(payload) {
-                        ledger.handle_response(environment, source, response?);
+                        match response? {
+                            LedgerResponse::PublicAddresses(addresses) => {
+                                relays.set_discovered_addresses(addresses.relays);
+                                ledger.handle_archive_addresses(environment, addresses.archives);
+                            }
+                            response => ledger.handle_response(environment, source, response),
+                        }
                     }
                 }
                 (Frame::Messages(payload), None) if relays.get_handle(connection).is_some() => {

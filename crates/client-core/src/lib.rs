@@ -31,7 +31,7 @@ pub use error::*;
 pub use event::*;
 pub use handle::{CallKind, Credential, Source, Target, get_changed_keys, list_conflict_keys};
 pub use ledger::{Reply, Submitted};
-pub use network::{Action, ConnectionId, Peer};
+pub use network::{Action, AddressScope, ConnectionId, Peer};
 pub use options::*;
 pub use recording::{RecordingCursor, RecordingFrame};
 pub use sorted_map::SortedMap;

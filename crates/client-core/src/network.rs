@@ -37,6 +37,19 @@ pub enum Peer {
     },
     /// Its address.
     Relay(String),
+    /// The address of one that a ledger node has named. Other archives are `Ledger`s.
+    Archive(String),
+}
+
+/// How a client reaches the cluster, which decides the address that it uses for an executor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AddressScope {
+    /// It is a node, and ignores public addresses.
+    Peer,
+    /// It lists the ledger nodes, and ignores the public addresses that are paths.
+    Direct,
+    /// Each of its connections to the ledger may reach any node, through one URL.
+    Proxy,
 }
 
 /// What the core needs from its driver.
@@ -48,6 +61,20 @@ pub enum Action {
     /// write, and may delay that to coalesce messages.
     Transmit(ConnectionId),
     Disconnect(ConnectionId),
+}
+
+impl AddressScope {
+    pub(crate) fn choose_address<'a>(
+        self,
+        address: &'a str,
+        public: &'a Option<String>,
+    ) -> &'a str {
+        match (self, public) {
+            (Self::Proxy, Some(public)) => public,
+            (Self::Direct, Some(public)) if public.as_bytes().first() != Some(&b'/') => public,
+            _ => address,
+        }
+    }
 }
 
 pub(crate) enum Frame<'a> {
@@ -96,24 +123,27 @@ struct Connection {
 
 pub(crate) struct Network {
     pub chain_id: ChainId,
+    pub scope: AddressScope,
     connections: SlotMap<ConnectionId, Connection>,
     pub actions: VecDeque<Action>,
 }
 
 impl Network {
     pub fn new(chain_id: ChainId) -> Self {
-        Self { chain_id, connections: SlotMap::default(), actions: VecDeque::new() }
+        let scope = AddressScope::Direct;
+        Self { chain_id, scope, connections: SlotMap::default(), actions: VecDeque::new() }
     }
 
     pub fn connect(&mut self, peer: Peer) -> ConnectionId {
+        self.connect_node(peer, None)
+    }
+
+    /// `node` is the index of a ledger node or of an archive.
+    pub fn connect_node(&mut self, peer: Peer, node: Option<NodeIndex>) -> ConnectionId {
         // Only a server's nonce is a challenge, so a client's needs no randomness.
         let hello = Hello { chain_id: self.chain_id, nonce: [0; 16] };
         let mut output = Vec::new();
         append_frame(&mut output, |payload| payload.extend(hello.encode()));
-        let node = match peer {
-            Peer::Ledger(node) => Some(node),
-            Peer::Executor { .. } | Peer::Relay(_) => None,
-        };
         let id = self.connections.insert(Connection {
             node,
             has_hello: false,

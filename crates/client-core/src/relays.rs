@@ -16,9 +16,23 @@ struct RelayConnection {
     tick_limit: u32,
 }
 
+/// Where the addresses of the relays come from.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum RelaySource {
+    #[default]
+    Application,
+    /// A ledger node, whose last answer named some.
+    Ledger,
+    /// A ledger node, but none has named any, or the last one asked has not.
+    Unknown,
+}
+
 #[derive(Default)]
 pub(crate) struct Relays {
     pub addresses: Vec<String>,
+    pub source: RelaySource,
+    /// Counts the ledger's answers that named no relay.
+    pub empty_answer_count: u32,
     connections: SecondaryMap<ConnectionId, RelayConnection>,
 }
 
@@ -57,6 +71,23 @@ pub(crate) fn check_address(address: &str) -> Result<()> {
 }
 
 impl Relays {
+    pub fn start_discovery(&mut self) {
+        if self.addresses.is_empty() {
+            self.source = RelaySource::Unknown;
+        }
+    }
+
+    /// Takes a ledger node's answer. The handles that observe through a relay keep the last addresses.
+    pub fn set_discovered_addresses(&mut self, addresses: Vec<String>) {
+        if self.source == RelaySource::Application {
+        } else if addresses.is_empty() {
+            self.source = RelaySource::Unknown;
+            self.empty_answer_count += 1;
+        } else {
+            (self.source, self.addresses) = (RelaySource::Ledger, addresses);
+        }
+    }
+
     /// `index` wraps around. `round` counts how often all relays have failed in turn, and doubles the
     /// timeout up to twice, since the round trip may be longer.
     pub fn connect_handle(

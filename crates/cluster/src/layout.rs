@@ -101,6 +101,7 @@ impl<'a> Layout<'a> {
                 chain_id: self.genesis.chain_id,
                 key: Some(get_key_path(name)),
                 ca: self.options.use_tls.then(|| "tls/ca.pem".into()),
+                url: None,
                 voters: addresses[..VOTER_COUNT].to_vec(),
                 replicas: addresses[VOTER_COUNT..].to_vec(),
                 archives: archives.clone(),
@@ -146,12 +147,17 @@ impl<'a> Layout<'a> {
             relays: (self.options.list_relays())
                 .map(|relay| self.get_address(relay, Service::Client).to_string())
                 .collect(),
+            public_archives: (0..self.options.archive_count)
+                .map(|index| self.get_url(NodeId::Archive(index)))
+                .collect(),
+            public_relays: None,
             history_retention: self.options.history_retention,
             max_history_bytes: None,
             block_retention: None,
             max_block_bytes: None,
             max_unarchived_log_bytes: None,
             snapshot_interval_bytes: self.options.snapshot_interval_bytes,
+            trusted_proxies: Vec::new(),
             tls: self.issue_certificate(id, NodeIdentity::Ledger(index as NodeIndex))?,
             limits: LIMITS,
         };
@@ -169,6 +175,7 @@ impl<'a> Layout<'a> {
             key: self.options.directory.join(get_key_path("executor")),
             listen: self.get_address(id, Service::Client),
             advertised_address: self.create_route(Endpoint::Clients, id, Service::Client)?,
+            public_address: None,
             http_listen: self.get_address(id, Service::Http),
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             region: self.options.regions.iter().cycle().nth(index).cloned(),
@@ -179,6 +186,7 @@ impl<'a> Layout<'a> {
             core: self.options.executor_cores.get(index).copied(),
             lease_file: Some(self.options.directory.join(format!("leases/{id}"))),
             stop_timeout: None,
+            trusted_proxies: Vec::new(),
             tls: self.issue_certificate(id, NodeIdentity::Executor)?,
             limits: LIMITS,
         };
@@ -198,6 +206,7 @@ impl<'a> Layout<'a> {
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
             max_connections: self.options.relay_capacity,
             max_connections_per_host: LIMITS.max_connections_per_host,
+            trusted_proxies: Vec::new(),
             tls: self.issue_certificate(id, NodeIdentity::Relay)?,
         };
         save_toml(&node.config, &config)?;

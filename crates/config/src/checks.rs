@@ -69,3 +69,9 @@ pub fn check_limits(limits: ListenerLimits) -> Result<(), InvalidKey> {
     };
     Err(InvalidKey::new(key, "expected at least 1"))
 }
+
+/// For an address that only clients use, which may also be a URL or a path.
+pub fn check_public_address(key: &str, address: &str) -> Result<(), InvalidKey> {
+    leasehold_net::check_public_address(address).map_err(|error| InvalidKey::new(key, error))?;
+    check_name(key, address)
+}

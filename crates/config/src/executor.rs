@@ -13,8 +13,8 @@ use leasehold_protocol::{ChainId, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{
-    check_address, check_limits, check_listen_address, check_name, check_voters, resolve_path,
-    resolve_tls_paths, trim_label,
+    check_address, check_limits, check_listen_address, check_name, check_public_address,
+    check_voters, resolve_path, resolve_tls_paths, trim_label,
 };
 use crate::environment::expand_variables;
 use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml, optional_duration};
@@ -22,6 +22,7 @@ use crate::{ConfigError, InvalidKey, load_signing_key, load_versioned_toml, opti
 pub const DEFAULT_EXECUTOR_CAPACITY: u32 = 100_000;
 /// Three times the values of 100,000 matches with 50 records of 64 bytes.
 pub const DEFAULT_EXECUTOR_CAPACITY_BYTES: u64 = 1 << 30;
+const NAME_PLACEHOLDER: &str = "{name}";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -32,8 +33,11 @@ pub struct ExecutorConfig {
     /// The key file of a principal with the executor permission.
     pub key: PathBuf,
     pub listen: SocketAddr,
-    /// The `HOST:PORT` that the ledger gives to clients.
+    /// The `HOST:PORT` that the ledger gives to other nodes, and by default to clients.
     pub advertised_address: String,
+    /// What clients use instead: a `HOST:PORT`, a URL, or a path under a client's one URL. `{name}` in
+    /// it stands for `name`.
+    pub public_address: Option<String>,
     /// Serves metrics, health and readiness.
     pub http_listen: SocketAddr,
     /// The client address of each voter, by index.
@@ -58,6 +62,9 @@ pub struct ExecutorConfig {
     /// The longest drain. Without it, a drain waits through any outage of the ledger.
     #[serde(default, with = "optional_duration")]
     pub stop_timeout: Option<Duration>,
+    /// A connection from these networks counts against the client that `X-Forwarded-For` names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<crate::IpNet>,
     pub tls: Option<TlsFiles>,
     #[serde(default)]
     pub limits: ListenerLimits,
@@ -83,6 +90,9 @@ impl ExecutorConfig {
             resolve_tls_paths(path, &mut config.tls);
             expand_variables("name", &mut config.name)?;
             expand_variables("advertised_address", &mut config.advertised_address)?;
+            if let Some(address) = &mut config.public_address {
+                expand_variables("public_address", address)?;
+            }
             config.zone.iter_mut().try_for_each(|zone| expand_variables("zone", zone))?;
             trim_label("region", &mut config.region)?;
             trim_label("zone", &mut config.zone)?;
@@ -96,6 +106,9 @@ impl ExecutorConfig {
         check_listen_address("listen", self.listen, &self.tls)?;
         check_listen_address("http_listen", self.http_listen, &self.tls)?;
         check_address("advertised_address", &self.advertised_address)?;
+        if let Some(address) = self.get_public_address() {
+            check_public_address("public_address", &address)?;
+        }
         if self.capacity == 0 {
             return Err(InvalidKey::new("capacity", "expected at least 1"));
         }
@@ -118,10 +131,29 @@ impl ExecutorConfig {
         }
         instance.listen.set_port(shift_port(self.listen.port())?);
         instance.http_listen.set_port(shift_port(self.http_listen.port())?);
-        let (host, port) = self.advertised_address.rsplit_once(':').unwrap_or_default();
-        let port = shift_port(port.parse().map_err(io::Error::other)?)?;
-        instance.advertised_address = format!("{host}:{port}");
+        let shift_address = |address: &str| {
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            io::Result::Ok(format!(
+                "{host}:{}",
+                shift_port(port.parse().map_err(io::Error::other)?)?
+            ))
+        };
+        instance.advertised_address = shift_address(&self.advertised_address)?;
+        match &mut instance.public_address {
+            Some(address) if address.contains(NAME_PLACEHOLDER) => {}
+            Some(address) if address.contains('/') => {
+                return Err(io::Error::other(format!(
+                    "public_address {address:?} needs {NAME_PLACEHOLDER}, so that each process has its own"
+                )));
+            }
+            Some(address) => *address = shift_address(address)?,
+            None => {}
+        }
         Ok(instance)
+    }
+
+    pub fn get_public_address(&self) -> Option<String> {
+        Some(self.public_address.as_ref()?.replace(NAME_PLACEHOLDER, &self.name))
     }
 
     pub fn load_key(&self) -> io::Result<SigningKey> {

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use leasehold_net::{ConnectionLimiter, Connector, Listener, ListenerLimits, TlsFiles};
 use leasehold_protocol::limits::{FIRST_ARCHIVE_INDEX, VOTER_COUNT};
+use leasehold_protocol::wire::PublicAddresses;
 use leasehold_protocol::{ChainId, NodeIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::checks::{
-    check_address, check_addresses, check_limits, check_listen_address, check_name, check_voters,
-    resolve_path, resolve_tls_paths, trim_label,
+    check_address, check_addresses, check_limits, check_listen_address, check_name,
+    check_public_address, check_voters, resolve_path, resolve_tls_paths, trim_label,
 };
 use crate::{ConfigError, GenesisFile, InvalidKey, load_versioned_toml, optional_duration};
 
@@ -56,6 +57,11 @@ pub struct LedgerConfig {
     /// The address of each relay, which `/v1/voters` and the dashboard show.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
+    /// Where clients with one URL reach the archives' HTTP ports: URLs, or paths under that one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub public_archives: Vec<String>,
+    /// The same for the relays, which may also be `HOST:PORT`. The default is `relays`.
+    pub public_relays: Option<Vec<String>>,
     /// For how long an archive keeps changes. The default is 7 days.
     #[serde(default, with = "optional_duration")]
     pub history_retention: Option<Duration>,
@@ -70,6 +76,9 @@ pub struct LedgerConfig {
     pub max_unarchived_log_bytes: Option<u64>,
     /// The least growth of the log between two snapshots. The default is 256 MiB.
     pub snapshot_interval_bytes: Option<u64>,
+    /// A connection from these networks counts against the client that `X-Forwarded-For` names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<crate::IpNet>,
     pub tls: Option<TlsFiles>,
     /// Apply to the client listener and to the HTTP listener separately.
     #[serde(default)]
@@ -110,6 +119,16 @@ impl LedgerConfig {
         }
         self.validate_archives()?;
         crate::checks::check_addresses("relays", &self.relays)?;
+        for (index, address) in self.public_relays.iter().flatten().enumerate() {
+            check_public_address(&format!("public_relays[{index}]"), address)?;
+        }
+        for (index, address) in self.public_archives.iter().enumerate() {
+            let key = format!("public_archives[{index}]");
+            check_public_address(&key, address)?;
+            if !address.contains('/') {
+                return Err(InvalidKey::new(key, "expected a URL or a path, not HOST:PORT"));
+            }
+        }
         if self.genesis.starts_with(&self.data_dir) {
             return Err(InvalidKey::new("genesis", "the file must be outside `data_dir`"));
         }
@@ -143,6 +162,11 @@ impl LedgerConfig {
             return Err(InvalidKey::new("max_history_bytes", "it must not be 0"));
         }
         Ok(())
+    }
+
+    pub fn list_public_addresses(&self) -> PublicAddresses {
+        let relays = self.public_relays.as_ref().unwrap_or(&self.relays).clone();
+        PublicAddresses { archives: self.public_archives.clone(), relays }
     }
 
     pub fn is_archive(&self) -> bool {
@@ -194,6 +218,10 @@ impl LedgerConfig {
         let own_address = own_address.or(replica.map(|replica| &replica.address));
         let load_tls = |tls: &TlsFiles| tls.load_server_config(own_address.map(String::as_str));
         let tls = self.tls.as_ref().map(load_tls).transpose()?;
-        Listener::bind_with_limiter(address, tls, limiter)
+        Listener::bind_with_limiter(
+            address,
+            tls,
+            limiter.with_trusted_proxies(&self.trusted_proxies),
+        )
     }
 }

@@ -20,7 +20,7 @@ pub use executor::*;
 pub use genesis::*;
 pub use keys::*;
 pub use last_principals::*;
-pub use leasehold_net::{ListenerLimits, PublicTlsFiles, TlsFiles};
+pub use leasehold_net::{IpNet, ListenerLimits, PublicTlsFiles, TlsFiles};
 pub use ledger::{LedgerConfig, ReplicaAddress};
 pub use loader::*;
 pub use profile::*;

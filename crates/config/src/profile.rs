@@ -3,7 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use leasehold_net::Connector;
+use leasehold_net::{Connector, Url};
+use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{ChainId, SigningKey};
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +20,12 @@ pub struct Profile {
     pub key: Option<PathBuf>,
     /// The cluster's certificate authority. With it, every connection uses TLS.
     pub ca: Option<PathBuf>,
+    /// A proxy or a load balancer for the ledger nodes' HTTP ports. It replaces all the lists below.
+    pub url: Option<String>,
     /// The client address of each voter, by index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<String>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replicas: Vec<String>,
     /// The client address of each archive.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -30,7 +34,7 @@ pub struct Profile {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<String>,
     /// The base URL of each ledger node's HTTP API: the voters, the replicas, then the archives.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub http: Vec<String>,
 }
 
@@ -43,6 +47,10 @@ impl Profile {
                 }
             }
             profile.key.iter_mut().chain(&mut profile.ca).for_each(|file| resolve_path(path, file));
+            if profile.url.is_some() {
+                let url = profile.parse_url();
+                return url.map(drop).map_err(|error| crate::InvalidKey::new("url", error));
+            }
             check_voters("voters", &profile.voters)?;
             check_addresses("archives", &profile.archives)?;
             check_addresses("relays", &profile.relays)?;
@@ -56,11 +64,29 @@ impl Profile {
 
     /// For connections to ledger nodes and to executors.
     pub fn create_connector(&self) -> io::Result<Connector> {
-        self.ca.as_deref().map(leasehold_net::load_client_config).transpose().map(Connector::new)
+        let tls = self.ca.as_deref().map(leasehold_net::load_client_config).transpose()?;
+        Ok(self.parse_url()?.into_iter().fold(Connector::new(tls), Connector::with_base_url))
     }
 
-    /// Returns the client addresses of the voters, then those of the replicas.
+    /// Returns the client addresses of the voters, then those of the replicas. With `url`, each is
+    /// that URL, and reaches any of them.
     pub fn list_ledger_addresses(&self) -> Vec<String> {
-        [&self.voters[..], &self.replicas].concat()
+        match &self.url {
+            Some(url) => vec![url.clone(); VOTER_COUNT],
+            None => [&self.voters[..], &self.replicas].concat(),
+        }
+    }
+
+    fn parse_url(&self) -> io::Result<Option<Url>> {
+        let Some(url) = self.url.as_deref().map(Url::parse).transpose()? else { return Ok(None) };
+        let lists = [&self.voters, &self.replicas, &self.archives, &self.relays, &self.http];
+        let message = if lists.iter().any(|list| !list.is_empty()) {
+            "`url` replaces `voters`, `replicas`, `archives`, `relays` and `http`: remove them"
+        } else if self.ca.is_some() && !url.has_tls {
+            "with `ca`, every connection uses TLS, so `url` must be an https URL"
+        } else {
+            return Ok(Some(url));
+        };
+        Err(io::Error::new(io::ErrorKind::InvalidInput, message))
     }
 }

@@ -34,6 +34,9 @@ pub struct RelayConfig {
     /// Loopback addresses are exempt.
     #[serde(default = "get_default_host_connections")]
     pub max_connections_per_host: usize,
+    /// A connection from these networks counts against the client that `X-Forwarded-For` names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trusted_proxies: Vec<crate::IpNet>,
     pub tls: Option<TlsFiles>,
 }
 

@@ -73,7 +73,11 @@ impl CertificateAuthority {
         name: &str,
     ) -> Result<TlsFiles> {
         let host = host.trim_end_matches('.').to_owned();
-        let mut parameters = CertificateParams::new([host, identity.to_dns_name()])?;
+        let mut names = vec![host, identity.to_dns_name()];
+        if let NodeIdentity::Ledger(_) = identity {
+            names.push(leasehold_net::LEDGER_DNS_NAME.to_owned());
+        }
+        let mut parameters = CertificateParams::new(names)?;
         parameters.distinguished_name.push(DnType::CommonName, identity.to_dns_name());
         // The default is 1975, and a machine that has lost its clock starts in 1970.
         parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);

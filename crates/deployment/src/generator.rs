@@ -34,6 +34,7 @@ impl Generator<'_> {
         self.hosts.relays.iter().try_for_each(|relay| self.write_relay(relay))?;
         self.write_profiles()?;
         self.write_monitoring()?;
+        crate::proxy::write_proxy_files(self)?;
         Ok(write_file(&self.directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?)
     }
 
@@ -59,12 +60,15 @@ impl Generator<'_> {
             replicas: self.list_replicas(LedgerKind::Replica),
             archives: self.list_replicas(LedgerKind::Archive),
             relays: self.list_relays(),
+            public_archives: self.hosts.list_public_archives(),
+            public_relays: self.hosts.list_public_relays(),
             history_retention: self.hosts.history_retention,
             max_history_bytes: self.hosts.max_history_bytes.map(Into::into),
             block_retention: self.hosts.block_retention,
             max_block_bytes: self.hosts.max_block_bytes,
             max_unarchived_log_bytes: self.hosts.max_unarchived_log_bytes,
             snapshot_interval_bytes: None,
+            trusted_proxies: self.hosts.list_trusted_proxies(),
             tls: Some(self.write_tls_files(
                 NodeIdentity::Ledger(ledger.index),
                 ledger.host,
@@ -110,6 +114,7 @@ impl Generator<'_> {
             key: SIGNING_KEY_FILE.into(),
             listen: (network.listen, network.executor_port).into(),
             advertised_address: join_address(host, network.executor_port),
+            public_address: self.hosts.get_executor_path(),
             http_listen: (network.listen, network.executor_http_port).into(),
             voters: self.list_voters(network.client_port),
             region: region.clone(),
@@ -120,6 +125,7 @@ impl Generator<'_> {
             core: None,
             lease_file: Some(service.get_state_directory().join("lease")),
             stop_timeout: None,
+            trusted_proxies: self.hosts.list_trusted_proxies(),
             tls: Some(self.write_tls_files(NodeIdentity::Executor, host, &directory)?),
             limits: ListenerLimits::default(),
         };
@@ -142,6 +148,7 @@ impl Generator<'_> {
             voters: self.list_voters(network.client_port),
             max_connections: relay.max_connections.map_or(DEFAULT_RELAY_CONNECTIONS, Into::into),
             max_connections_per_host: ListenerLimits::default().max_connections_per_host,
+            trusted_proxies: self.hosts.list_trusted_proxies(),
             tls: Some(self.write_tls_files(NodeIdentity::Relay, host, &directory)?),
         };
         save_toml(&directory.join("node.toml"), &config)?;
@@ -167,6 +174,7 @@ impl Generator<'_> {
                 chain_id: self.genesis.chain_id,
                 key: (name != READER).then(|| SIGNING_KEY_FILE.into()),
                 ca: Some(write_authorities(&directory, self.client_ca_pem)?),
+                url: None,
                 voters: self.list_voters(network.client_port),
                 replicas: self.list_addresses(LedgerKind::Replica, network.client_port),
                 archives: self.list_addresses(LedgerKind::Archive, network.client_port),
@@ -176,6 +184,7 @@ impl Generator<'_> {
                     .collect(),
             };
             save_toml(&directory.join("profile.toml"), &profile)?;
+            crate::proxy::write_profile(hosts, &directory, profile)?;
         }
         Ok(())
     }

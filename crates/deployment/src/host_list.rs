@@ -46,6 +46,7 @@ pub struct HostList {
     pub applications: Vec<Application>,
     #[serde(default)]
     pub network: Network,
+    pub proxy: Option<crate::proxy::Proxy>,
     /// The issuer of the operator's own certificates. With it, nodes serve those to clients.
     pub public_ca: Option<PathBuf>,
     /// These two apply only when the chain is created.
@@ -184,6 +185,7 @@ impl HostList {
             hosts.trim_labels()?;
             hosts.check_hosts()?;
             hosts.check_names()?;
+            hosts.check_proxy()?;
             hosts.check_ports()
         })
     }

@@ -12,6 +12,7 @@ mod host_list;
 mod last_principals;
 mod principal_log;
 mod principals;
+mod proxy;
 mod templates;
 
 use std::fs::{self, DirBuilder};

@@ -244,6 +244,7 @@ fn start_harness(match_count: usize, subscriber_count: usize) -> Harness {
         predecessor: None,
         region: None,
         zone: None,
+        public_address: None,
         versions: Default::default(),
     };
     let mut harness = Harness {

@@ -133,6 +133,7 @@ impl State {
                 capacity,
                 region,
                 zone,
+                public_address,
                 utilization_percent,
                 ..
             }) => {
@@ -141,6 +142,7 @@ impl State {
                 zone.iter().try_for_each(|name| check_name("zone", name))?;
                 check_name("executor name", executor)?;
                 check_name("executor address", address)?;
+                public_address.iter().try_for_each(|text| check_name("public address", text))?;
                 check_positive("capacity", (*capacity).into())
             }
             Body::Administer { principal, .. } => check_name("principal name", principal),

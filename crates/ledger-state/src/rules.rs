@@ -41,6 +41,7 @@ define_rules! {
     // Leases and placement
     checks_executor_versions: Six,
     records_zones: Six,
+    records_public_addresses: Six,
     claims_executor_names: Three,
     expires_silent_leases: Five,
     expires_leases_by_clock: Six,

@@ -250,6 +250,10 @@ impl<T: Transport> Connection<T> {
                 self.transport.set_segment_limit(is_enabled);
                 self.session.handle_request(request, byte_count);
             }
+            LedgerRequest::PublicAddresses => {
+                let addresses = self.session.node.get_config().list_public_addresses();
+                append_value(&mut self.output, &LedgerResponse::PublicAddresses(addresses));
+            }
             request => self.session.handle_request(request, byte_count),
         }
         Ok(())

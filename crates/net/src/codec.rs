@@ -11,13 +11,14 @@ use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerCon
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
 
-use crate::websocket::{Decoded, MessageDecoder, append_close_frame, wrap_in_messages};
+use crate::ProxiedConnection;
+use crate::websocket::{
+    Decoded, MessageDecoder, append_close_frame, to_upgrade_error, wrap_in_messages,
+};
 
 /// As a frame header, these bytes would be a length above the limit.
 const HTTP_PREFIX: &[u8; 4] = b"GET ";
 const MAX_UPGRADE_BYTES: usize = 16 * 1024;
-const BAD_REQUEST: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\n\
-    This port serves the Leasehold binary protocol, directly or over WebSocket.\n";
 /// An empty buffer keeps at most this capacity.
 const RETAINED_BUFFER_BYTES: usize = 4 * 1024;
 
@@ -36,6 +37,8 @@ enum Framing {
 pub struct Codec {
     tls: Option<Box<Connection>>,
     framing: Framing,
+    /// Present until the upgrade request names the client.
+    proxied: Option<Box<ProxiedConnection>>,
     /// Plaintext of an incomplete frame or upgrade request.
     input: Vec<u8>,
 }
@@ -59,7 +62,12 @@ impl Codec {
     fn new(mut tls: Option<Connection>, framing: Framing) -> Self {
         // The caller takes all ciphertext at once, and limits what it writes.
         tls.iter_mut().for_each(|session| session.set_buffer_limit(None));
-        Self { tls: tls.map(Box::new), framing, input: Vec::new() }
+        Self { tls: tls.map(Box::new), framing, proxied: None, input: Vec::new() }
+    }
+
+    /// Counts a trusted proxy's connection against the client that its upgrade request names.
+    pub fn with_permit(self, permit: &crate::ConnectionPermit) -> Self {
+        Self { proxied: permit.get_proxied_connection().map(Box::new), ..self }
     }
 
     /// Checks that the peer's certificate also names `host`, if TLS is on.
@@ -168,13 +176,14 @@ impl Codec {
         output: &mut Vec<u8>,
     ) -> Result<&'a [u8], Error> {
         let start = output.len();
-        let result = Request::try_parse(plaintext).and_then(|request| {
-            let Some((length, request)) = request else { return Ok(None) };
-            write_response(&mut *output, &create_response(&request)?)?;
-            Ok(Some(length))
-        });
-        if result.is_err() {
-            output.extend(BAD_REQUEST);
+        let result = self.write_upgrade_response(plaintext, output);
+        if let Err(error) = &result {
+            let is_overloaded = matches!(error, Error::Overloaded { .. });
+            let status = if is_overloaded { "429 Too Many Requests" } else { "400 Bad Request" };
+            // A browser's probe must be able to read it, to tell it from a proxy's error page.
+            let headers = "connection: close\r\naccess-control-allow-origin: *\r\n\
+                content-type: text/plain\r\nx-content-type-options: nosniff";
+            output.extend(format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n{error}\n").bytes());
         }
         encrypt_suffix(&mut self.tls, output, start);
         match result {
@@ -190,8 +199,26 @@ impl Codec {
                 self.framing = Framing::WebSocket(MessageDecoder::default());
                 Ok(&plaintext[length..])
             }
-            Err(error) => Err(Error::Malformed(format!("the WebSocket upgrade failed: {error}"))),
+            Err(error) => Err(error),
         }
+    }
+
+    /// Returns the length of the request, or `None` if it is incomplete.
+    fn write_upgrade_response(
+        &mut self,
+        plaintext: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Option<usize>, Error> {
+        let Some((length, request)) = Request::try_parse(plaintext).map_err(to_upgrade_error)?
+        else {
+            return Ok(None);
+        };
+        let response = create_response(&request).map_err(to_upgrade_error)?;
+        if let Some(connection) = self.proxied.take() {
+            connection.assign_client(request.headers())?;
+        }
+        write_response(output, &response).map_err(to_upgrade_error)?;
+        Ok(Some(length))
     }
 
     /// Only a standby stream has empty payloads, and it uses no WebSocket.

@@ -16,10 +16,13 @@ use tokio_util::either::Either;
 use crate::identity::check_certificate_name;
 use crate::resolver::Resolver;
 use crate::socket::SignalFreeSocket;
-use crate::{NodeIdentity, Stream, add_context, configure_socket};
+use crate::tls::get_public_client_config;
+use crate::{NodeIdentity, Stream, Url, add_context, configure_socket, is_url};
 
 /// Covers the TCP handshake and the TLS handshake together.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers a proxy's attempts on several servers.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The attempts on all addresses of a host start within this time, because executors wait about 1 s.
 const STAGGER_DURATION: Duration = Duration::from_millis(500);
 
@@ -27,6 +30,8 @@ const STAGGER_DURATION: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Default)]
 pub struct Connector {
     tls: Option<Arc<ClientConfig>>,
+    /// An address that is a path is under it.
+    base_url: Option<Arc<Url>>,
     resolver: Arc<Resolver>,
     /// For each address, the target of the last socket from `connect_socket`.
     last_targets: Arc<Mutex<HashMap<String, SocketAddr>>>,
@@ -37,13 +42,43 @@ impl Connector {
         Self { tls, ..Self::default() }
     }
 
-    /// Connects to `HOST:PORT`. Every call resolves the host, so a node may change its address.
+    /// For a client with one URL. If that has TLS, every connection has.
+    pub fn with_base_url(self, url: Url) -> Self {
+        let tls = self.tls.or_else(|| url.has_tls.then(get_public_client_config));
+        Self { tls, base_url: Some(Arc::new(url)), ..self }
+    }
+
+    /// Connects to `HOST:PORT`, or with a WebSocket to a URL or to a path under the base URL. Every
+    /// call resolves the host, so a node may change its address.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
-        self.connect_with_timeout(address, None).await
+        match &self.base_url {
+            Some(url) if address.starts_with('/') => self.open_websocket(url, address).await,
+            _ if is_url(address) => self.open_websocket(&Url::parse(address)?, "").await,
+            _ => self.connect_with_timeout(address, None).await,
+        }
+    }
+
+    async fn open_websocket(&self, url: &Url, subpath: &str) -> io::Result<Stream> {
+        let connection = async {
+            if self.tls.is_some() && !url.has_tls {
+                let message = "the URL has no TLS, and this client's other connections have";
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+            }
+            let tls = self.tls.clone().or_else(|| url.has_tls.then(get_public_client_config));
+            let stream = Self { tls, ..self.clone() }.connect_to_host(&url.address, None).await?;
+            let target = url.format_socket_target(subpath);
+            tokio::time::timeout(UPGRADE_TIMEOUT, stream.upgrade(&url.authority, &target)).await?
+        };
+        // The query may hold a credential of the proxy's.
+        let Url { address, path, .. } = url;
+        connection.await.map_err(|error| {
+            add_context(error, format_args!("cannot connect to {address}{path}{subpath}"))
+        })
     }
 
     /// Waits for the first lookup of the host, so that a caller's short timeout need not cover it.
     pub async fn wait_for_lookup(&self, address: &str) {
+        let address = self.base_url.as_ref().map_or(address, |url| &url.address);
         drop(self.resolver.resolve_address(address).await);
     }
 
@@ -79,17 +114,20 @@ impl Connector {
         address: &str,
         identity: Option<NodeIdentity>,
     ) -> io::Result<Stream> {
-        let connection = async {
-            let targets = self.resolver.resolve_address(address).await?;
-            let open_stream =
-                |target| self.clone().open_stream(address.to_owned(), target, identity);
-            tokio::time::timeout(CONNECT_TIMEOUT, connect_to_any(targets, open_stream))
-                .await
-                .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
-        };
-        connection
-            .await
+        (self.connect_to_host(address, identity).await)
             .map_err(|error| add_context(error, format_args!("cannot connect to {address}")))
+    }
+
+    async fn connect_to_host(
+        &self,
+        address: &str,
+        identity: Option<NodeIdentity>,
+    ) -> io::Result<Stream> {
+        let targets = self.resolver.resolve_address(address).await?;
+        let open_stream = |target| self.clone().open_stream(address.to_owned(), target, identity);
+        tokio::time::timeout(CONNECT_TIMEOUT, connect_to_any(targets, open_stream))
+            .await
+            .unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
     }
 
     async fn open_stream(

@@ -9,6 +9,8 @@ use rustls::server::ParsedCertificate;
 
 /// Under a top-level domain that never resolves, so that no public authority certifies it.
 pub const IDENTITY_DOMAIN: &str = "leasehold.invalid";
+/// All ledger nodes also have this name, because a load balancer verifies one name per pool.
+pub const LEDGER_DNS_NAME: &str = "ledger.leasehold.invalid";
 
 /// A certificate holds it as a second DNS name, which needs no parser beyond that of TLS.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@
 
 mod codec;
 mod connector;
+mod forwarded;
 mod frame;
 mod handshake;
 mod identity;
@@ -16,19 +17,23 @@ mod resolver;
 mod socket;
 mod stream;
 mod tls;
+mod url;
 pub mod websocket;
+mod websocket_client;
 
 pub use codec::Codec;
 pub use connector::*;
 pub use frame::*;
 pub use handshake::*;
-pub use identity::{IDENTITY_DOMAIN, NodeIdentity, check_certificate_name};
+pub use identity::{IDENTITY_DOMAIN, LEDGER_DNS_NAME, NodeIdentity, check_certificate_name};
+pub use ipnet::IpNet;
 pub use limiter::*;
 pub use listener::*;
 pub use public_certificate::PublicTlsFiles;
 pub use rustls;
 pub use stream::*;
 pub use tls::*;
+pub use url::{Url, check_public_address, is_url};
 
 /// Prefixes the message of `error` with `context`, and keeps its kind.
 fn add_context(error: std::io::Error, context: impl std::fmt::Display) -> std::io::Error {

@@ -4,9 +4,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use ipnet::IpNet;
+use leasehold_protocol::Error;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
+use tungstenite::http::HeaderMap;
+
+use crate::forwarded::{find_client_address, is_trusted};
 
 /// File descriptors that clients cannot take: for the log, snapshots and links to other nodes.
 const RESERVED_DESCRIPTORS: usize = 512;
@@ -60,7 +65,10 @@ impl ListenerLimits {
         [(); 2].map(|()| {
             let pool = Some(DescriptorPool { own_count, permits: permits.clone() });
             let table = ConnectionTable { pool, ..ConnectionTable::default() };
-            ConnectionLimiter { limits, table: Arc::new(Mutex::new(table)) }
+            ConnectionLimiter {
+                table: Arc::new(Mutex::new(table)),
+                ..ConnectionLimiter::new(limits)
+            }
         })
     }
 
@@ -92,9 +100,10 @@ struct DescriptorPool {
     permits: Arc<Semaphore>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ConnectionLimiter {
     limits: ListenerLimits,
+    trusted_proxies: Arc<[IpNet]>,
     table: Arc<Mutex<ConnectionTable>>,
 }
 
@@ -105,20 +114,34 @@ struct ConnectionTable {
     last_id: u64,
     /// Each host's addresses and eviction signals by permit ID. No host has an empty map.
     hosts: HashMap<IpAddr, BTreeMap<u64, (IpAddr, CancellationToken)>>,
+    /// By permit ID, the host against which each connection of a trusted proxy counts now.
+    proxied_hosts: HashMap<u64, IpAddr>,
 }
 
 /// Counts as one connection until it is dropped or evicted.
 #[derive(Debug)]
 pub struct ConnectionPermit {
-    host: IpAddr,
+    address: IpAddr,
     id: u64,
-    table: Arc<Mutex<ConnectionTable>>,
+    limiter: ConnectionLimiter,
     eviction: CancellationToken,
+}
+
+/// A connection from a trusted proxy. It has no limit per host until a request names its client.
+#[derive(Clone, Debug)]
+pub struct ProxiedConnection {
+    proxy: IpAddr,
+    id: u64,
+    limiter: ConnectionLimiter,
 }
 
 impl ConnectionLimiter {
     pub fn new(limits: ListenerLimits) -> Self {
-        Self { limits, table: Arc::default() }
+        Self { limits, trusted_proxies: Arc::default(), table: Arc::default() }
+    }
+
+    pub fn with_trusted_proxies(self, networks: &[IpNet]) -> Self {
+        Self { trusted_proxies: networks.into(), ..self }
     }
 
     pub fn get_limits(&self) -> ListenerLimits {
@@ -129,7 +152,8 @@ impl ConnectionLimiter {
     pub fn acquire_permit(&self, address: IpAddr) -> Option<ConnectionPermit> {
         let host = identify_host(address);
         let mut table = lock_table(&self.table);
-        if table.connection_count >= self.limits.max_connections || self.is_host_full(&table, host)
+        if table.connection_count >= self.limits.max_connections
+            || self.is_host_full(&table, address)
         {
             return None;
         }
@@ -140,11 +164,17 @@ impl ConnectionLimiter {
         table.last_id += 1;
         let (id, eviction) = (table.last_id, CancellationToken::new());
         table.hosts.entry(host).or_default().insert(id, (address.to_canonical(), eviction.clone()));
-        Some(ConnectionPermit { host, id, table: self.table.clone(), eviction })
+        if is_trusted(&self.trusted_proxies, address) {
+            table.proxied_hosts.insert(id, host);
+        }
+        Some(ConnectionPermit { address, id, limiter: self.clone(), eviction })
     }
 
-    fn is_host_full(&self, table: &ConnectionTable, host: IpAddr) -> bool {
-        table.count_connections(host) >= self.limits.max_connections_per_host && !host.is_loopback()
+    fn is_host_full(&self, table: &ConnectionTable, address: IpAddr) -> bool {
+        let host = identify_host(address);
+        table.count_connections(host) >= self.limits.max_connections_per_host
+            && !host.is_loopback()
+            && !is_trusted(&self.trusted_proxies, address)
     }
 
     /// If the listener is full, evicts the newest connection of the host that has the most, unless
@@ -155,7 +185,7 @@ impl ConnectionLimiter {
     pub fn evict_connection(&self, address: IpAddr) -> Option<u64> {
         let mut table = lock_table(&self.table);
         let own_host = identify_host(address);
-        let is_host_full = self.is_host_full(&table, own_host);
+        let is_host_full = self.is_host_full(&table, address);
         let is_full = table.connection_count >= self.limits.max_connections
             || table.find_shared_permits().is_some_and(|permits| permits.available_permits() == 0);
         if !is_full && !is_host_full {
@@ -205,13 +235,19 @@ impl ConnectionTable {
         self.hosts.get(&host).map_or(0, BTreeMap::len)
     }
 
-    fn remove_connection(&mut self, host: IpAddr, id: u64) {
-        let Some(connections) = self.hosts.get_mut(&host) else { return };
-        if connections.remove(&id).is_none() {
-            return;
-        }
+    fn take_entry(&mut self, host: IpAddr, id: u64) -> Option<(IpAddr, CancellationToken)> {
+        let connections = self.hosts.get_mut(&host)?;
+        let entry = connections.remove(&id)?;
         if connections.is_empty() {
             self.hosts.remove(&host);
+        }
+        Some(entry)
+    }
+
+    fn remove_connection(&mut self, host: IpAddr, id: u64) {
+        let host = self.proxied_hosts.remove(&id).unwrap_or(host);
+        if self.take_entry(host, id).is_none() {
+            return;
         }
         self.connection_count -= 1;
         self.find_shared_permits().inspect(|permits| permits.add_permits(1));
@@ -223,6 +259,16 @@ impl ConnectionPermit {
         self.id
     }
 
+    /// Returns `None` unless the peer is a trusted proxy.
+    pub fn get_proxied_connection(&self) -> Option<ProxiedConnection> {
+        let Self { address: proxy, id, ref limiter, .. } = *self;
+        is_trusted(&limiter.trusted_proxies, proxy).then(|| ProxiedConnection {
+            proxy,
+            id,
+            limiter: limiter.clone(),
+        })
+    }
+
     pub(crate) fn wait_for_eviction(&self) -> WaitForCancellationFutureOwned {
         self.eviction.clone().cancelled_owned()
     }
@@ -230,7 +276,31 @@ impl ConnectionPermit {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        lock_table(&self.table).remove_connection(self.host, self.id);
+        lock_table(&self.limiter.table).remove_connection(identify_host(self.address), self.id);
+    }
+}
+
+impl ProxiedConnection {
+    /// Counts the connection against the client of the request with `headers`, until the next call:
+    /// a proxy may reuse it for another client. Fails if that client's host is at its limit.
+    pub fn assign_client(&self, headers: &HeaderMap) -> Result<(), Error> {
+        let Self { proxy, id, ref limiter } = *self;
+        let address = find_client_address(&limiter.trusted_proxies, proxy, headers);
+        let (host, mut table) = (identify_host(address), lock_table(&limiter.table));
+        // An evicted connection has no entry, and is being closed.
+        let Some(&old_host) = table.proxied_hosts.get(&id).filter(|&&old_host| old_host != host)
+        else {
+            return Ok(());
+        };
+        if limiter.is_host_full(&table, address) {
+            let limit = limiter.limits.max_connections_per_host;
+            let reason = format!("{address} has max_connections_per_host = {limit} connections");
+            return Err(Error::Overloaded { reason, retry_after_ms: 1000 });
+        }
+        let (_, eviction) = table.take_entry(old_host, id).expect("both maps have the connection");
+        table.hosts.entry(host).or_default().insert(id, (address.to_canonical(), eviction));
+        table.proxied_hosts.insert(id, host);
+        Ok(())
     }
 }
 
@@ -267,6 +337,36 @@ mod tests {
         assert!(acquire("192.0.2.2").is_none());
         drop(first);
         assert!(acquire("192.0.2.1").is_some());
+    }
+
+    #[test]
+    fn counts_the_connections_of_a_trusted_proxy_against_its_clients() {
+        let limits = ListenerLimits { max_connections: 5, max_connections_per_host: 2 };
+        let limiter =
+            ConnectionLimiter::new(limits).with_trusted_proxies(&["10.0.0.0/8".parse().unwrap()]);
+        let (proxy, client) = ([10, 0, 0, 1].into(), [192, 0, 2, 1].into());
+        let assign = |permit: &ConnectionPermit, client: &str| {
+            let header = ("x-forwarded-for".parse().unwrap(), client.parse().unwrap());
+            permit.get_proxied_connection().unwrap().assign_client(&HeaderMap::from_iter([header]))
+        };
+        let direct = limiter.acquire_permit(client).unwrap();
+        assert!(direct.get_proxied_connection().is_none());
+        let proxied = [(); 4].map(|()| limiter.acquire_permit(proxy).unwrap());
+        assert!(assign(&proxied[0], "192.0.2.1").is_ok());
+        assert!(assign(&proxied[0], "192.0.2.1").is_ok());
+        assert!(assign(&proxied[1], "192.0.2.1").is_err());
+        assert!(assign(&proxied[0], "192.0.2.2").is_ok());
+        assert!(assign(&proxied[1], "192.0.2.1").is_ok());
+        assert!(assign(&proxied[2], "192.0.2.3").is_ok());
+        // A full listener evicts a connection of the busiest client, not the proxy's newest.
+        assert_eq!(limiter.evict_connection([192, 0, 2, 4].into()), Some(proxied[1].get_id()));
+        assert!(assign(&proxied[1], "192.0.2.2").is_ok());
+        drop((direct, proxied));
+        let table = lock_table(&limiter.table);
+        assert_eq!(
+            (table.connection_count, table.hosts.len(), table.proxied_hosts.len()),
+            (0, 0, 0)
+        );
     }
 
     #[test]

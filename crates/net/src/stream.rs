@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustls::pki_types::CertificateDer;
@@ -16,11 +16,14 @@ use tokio_util::sync::WaitForCancellationFutureOwned;
 
 use crate::ConnectionPermit;
 use crate::socket::SignalFreeSocket;
+use crate::websocket_client::WebSocketClient;
 
 /// TLS buffers what is written, so a writer calls `flush` when it has nothing more to send.
 #[derive(Debug)]
 pub struct Stream {
     transport: Transport,
+    /// Only an outgoing connection has it.
+    websocket: Option<Box<WebSocketClient>>,
     /// Counts an accepted connection against its listener's limits until the stream is dropped.
     permit: Option<ConnectionPermit>,
     /// Once it completes, reading fails.
@@ -32,7 +35,18 @@ pub(crate) type Transport = Either<SignalFreeSocket, Box<TlsStream<SignalFreeSoc
 impl Stream {
     pub(crate) fn new(transport: Transport, permit: Option<ConnectionPermit>) -> Self {
         let eviction = permit.as_ref().map(|permit| Box::pin(permit.wait_for_eviction()));
-        Self { transport, permit, eviction }
+        Self { transport, websocket: None, permit, eviction }
+    }
+
+    /// Carries the frames that are read and written from now on in WebSocket messages.
+    pub(crate) async fn upgrade(mut self, authority: &str, target: &str) -> io::Result<Self> {
+        let client = WebSocketClient::open(&mut self.transport, authority, target).await?;
+        Ok(Self { websocket: Some(Box::new(client)), ..self })
+    }
+
+    /// Returns `None` unless the peer is a trusted proxy.
+    pub fn get_proxied_connection(&self) -> Option<crate::ProxiedConnection> {
+        self.permit.as_ref()?.get_proxied_connection()
     }
 
     /// Once the permit is dropped, the connection counts against no limit and is never evicted.
@@ -123,7 +137,12 @@ impl AsyncRead for Stream {
         if self.eviction.as_mut().is_some_and(|future| future.as_mut().poll(context).is_ready()) {
             return Poll::Ready(Err(report_eviction()));
         }
-        Pin::new(&mut self.transport).poll_read(context, buffer)
+        match &mut *self {
+            Self { websocket: Some(client), transport, .. } => {
+                client.poll_read(transport, context, buffer)
+            }
+            Self { transport, .. } => Pin::new(transport).poll_read(context, buffer),
+        }
     }
 }
 
@@ -133,7 +152,12 @@ impl AsyncWrite for Stream {
         context: &mut Context<'_>,
         buffer: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.transport).poll_write(context, buffer)
+        match &mut *self {
+            Self { websocket: Some(client), transport, .. } => {
+                client.poll_write(transport, context, buffer)
+            }
+            Self { transport, .. } => Pin::new(transport).poll_write(context, buffer),
+        }
     }
 
     fn poll_write_vectored(
@@ -141,6 +165,10 @@ impl AsyncWrite for Stream {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.websocket.is_some() {
+            let buffer = buffers.iter().find(|buffer| !buffer.is_empty());
+            return self.poll_write(context, buffer.map_or(&[], |buffer| buffer));
+        }
         match &mut self.transport {
             Either::Left(stream) => Pin::new(stream).poll_write_vectored(context, buffers),
             Either::Right(stream) => Pin::new(stream).poll_write_vectored(context, buffers),
@@ -152,10 +180,18 @@ impl AsyncWrite for Stream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.transport).poll_flush(context)
+        match &mut *self {
+            Self { websocket: Some(client), transport, .. } => {
+                client.poll_flush(transport, context)
+            }
+            Self { transport, .. } => Pin::new(transport).poll_flush(context),
+        }
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.websocket.is_some() {
+            ready!(self.as_mut().poll_flush(context))?;
+        }
         Pin::new(&mut self.transport).poll_shutdown(context)
     }
 }

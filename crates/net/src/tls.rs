@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use rustls::client::WantsClientCert;
 use rustls::crypto::{CryptoProvider, ring};
@@ -69,7 +69,7 @@ impl TlsFiles {
 
     /// For connections to a peer listener.
     pub fn load_peer_client_config(&self) -> io::Result<Arc<ClientConfig>> {
-        let builder = start_client_config(&self.ca)?;
+        let builder = start_client_config(load_roots(&self.ca)?);
         Ok(Arc::new(builder.with_client_cert_resolver(self.load_own_certificate()?)))
     }
 
@@ -105,7 +105,7 @@ pub(crate) fn load_certified_key(
 
 /// For anonymous connections to servers whose certificates an authority in `ca` has signed.
 pub fn load_client_config(ca: &Path) -> io::Result<Arc<ClientConfig>> {
-    Ok(Arc::new(start_client_config(ca)?.with_no_client_auth()))
+    Ok(Arc::new(start_client_config(load_roots(ca)?).with_no_client_auth()))
 }
 
 /// Reads a key file. Refuses one that other users can access or that its group can write.
@@ -148,15 +148,29 @@ pub fn create_provider() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ring::cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        ring::cipher_suite::TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
     ];
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }
 
-fn start_client_config(ca: &Path) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
-    Ok(ClientConfig::builder_with_provider(create_provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .map_err(io::Error::other)?
-        .with_root_certificates(load_roots(ca)?))
+/// Trusts the authorities that browsers do. They are built in, because phones have no file of them.
+pub(crate) fn get_public_client_config() -> Arc<ClientConfig> {
+    static CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+        let roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
+        Arc::new(start_client_config(roots).with_no_client_auth())
+    });
+    CONFIG.clone()
+}
+
+/// Nodes accept only TLS 1.3. A client also accepts 1.2, which is the default of several proxies.
+fn start_client_config(roots: RootCertStore) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    ClientConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .expect("the provider has cipher suites of both versions")
+        .with_root_certificates(roots)
 }
 
 /// Reads the certificate authorities in a PEM file.

@@ -16,7 +16,7 @@ use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 /// The most bytes of the stream in one message of the server. It takes 0.5 s at 128 kbit/s.
 pub const MAX_PIECE_BYTES: usize = 8 * 1024;
-const MAX_CONTROL_PAYLOAD_BYTES: u64 = 125;
+pub(crate) const MAX_CONTROL_PAYLOAD_BYTES: u64 = 125;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decoded {
@@ -61,7 +61,7 @@ impl MessageDecoder {
         loop {
             if let (Some(fragment), Some(message)) = (&mut self.fragment, &mut self.message) {
                 let (masked, rest) = input.split_at(fragment.missing_bytes.min(input.len()));
-                append_unmasked(message, masked, fragment.mask);
+                append_with_mask(message, masked, fragment.mask);
                 fragment.mask.rotate_left(masked.len() % 4);
                 fragment.missing_bytes -= masked.len();
                 *input = rest;
@@ -104,7 +104,7 @@ impl MessageDecoder {
                 Control::Close => return Ok(Decoded::Closed),
                 Control::Ping => {
                     append_header(output, OpCode::Control(Control::Pong), masked.len());
-                    append_unmasked(output, masked, mask);
+                    append_with_mask(output, masked, mask);
                 }
                 Control::Pong | Control::Reserved(_) => {}
             }
@@ -158,10 +158,19 @@ fn append_header(output: &mut Vec<u8>, opcode: OpCode, payload_bytes: usize) {
     header.format(payload_bytes as u64, output).expect("a vector accepts every write");
 }
 
-fn append_unmasked(output: &mut Vec<u8>, masked: &[u8], mask: [u8; 4]) {
-    output.extend(masked.iter().enumerate().map(|(index, byte)| byte ^ mask[index % 4]));
+/// Masking and unmasking are the same operation.
+pub(crate) fn append_with_mask(output: &mut Vec<u8>, bytes: &[u8], mask: [u8; 4]) {
+    output.extend(bytes.iter().enumerate().map(|(index, byte)| byte ^ mask[index % 4]));
 }
 
-fn to_protocol_error(cause: impl std::fmt::Display) -> Error {
+/// For a request that is no valid upgrade.
+pub fn to_upgrade_error(cause: tungstenite::Error) -> Error {
+    Error::Malformed(format!(
+        "expected a WebSocket upgrade, for which a proxy must use HTTP/1.1 and forward the headers \
+         Upgrade and Connection: {cause}"
+    ))
+}
+
+pub(crate) fn to_protocol_error(cause: impl std::fmt::Display) -> Error {
     Error::Malformed(format!("WebSocket: {cause}"))
 }

@@ -217,7 +217,7 @@ impl SlotState {
 pub struct LeaseInfo {
     pub id: LeaseId,
     pub executor: String,
-    /// The `host:port` on which the executor serves clients.
+    /// The `host:port` on which the executor serves other nodes, and by default clients.
     pub address: String,
     pub capacity: u32,
     pub delegation_count: u32,
@@ -235,6 +235,8 @@ pub struct LeaseInfo {
     pub versions: crate::VersionRange,
     /// A failure domain above the host.
     pub zone: Option<String>,
+    /// Replaces `address` for clients: a `host:port`, a URL, or a path under a client's one URL.
+    pub public_address: Option<String>,
 }
 
 crate::define_layout!(LeaseInfo {
@@ -243,6 +245,7 @@ crate::define_layout!(LeaseInfo {
     added: [
         versions,
         zone,
+        public_address,
     ],
 });
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use leasehold_net::{ClientConnection, Connector, FrameReader, NodeIdentity, Stream, write_frame};
 use leasehold_protocol::wire::{
-    LedgerRequest, LedgerResponse, RelayRequest, RelayResponse, RelayStatus, decode_messages,
-    decode_value, encode_value,
+    LedgerRequest, LedgerResponse, PublicAddresses, RelayRequest, RelayResponse, RelayStatus,
+    decode_messages, decode_value, encode_value,
 };
 use leasehold_protocol::{Answer, ChainId, Consistency, NodeStatus, Query};
 use tokio::io::{ReadHalf, WriteHalf};
@@ -67,6 +67,13 @@ impl NodeConnection {
         }
     }
 
+    pub async fn get_public_addresses(&mut self) -> Result<PublicAddresses> {
+        match self.send_request(&LedgerRequest::PublicAddresses).await? {
+            LedgerResponse::PublicAddresses(addresses) => Ok(addresses),
+            response => bail!("expected addresses, received {response:?}"),
+        }
+    }
+
     pub async fn run_query(&mut self, query: Query) -> Result<Answer> {
         let consistency = Consistency::Linearizable;
         match self.send_request(&LedgerRequest::Query { id: 0, consistency, query }).await? {
@@ -82,6 +89,10 @@ pub async fn get_relay_status(
     chain_id: ChainId,
 ) -> Result<RelayStatus> {
     let stream = connector.connect_to_node(address, NodeIdentity::Relay).await?;
+    request_relay_status(stream, chain_id).await
+}
+
+pub async fn request_relay_status(stream: Stream, chain_id: ChainId) -> Result<RelayStatus> {
     let mut connection = ClientConnection::open(stream, chain_id).await?;
     write_frame(&mut connection.writer, &encode_value(&RelayRequest::Status)).await?;
     let frame = connection.reader.read_frame().await?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use leasehold_client_core::{self as core, Action, Core, CoreConfig, Peer};
+use leasehold_client_core::{self as core, Action, AddressScope, Core, CoreConfig, Peer};
 use leasehold_protocol::Time;
 use leasehold_protocol::wire::{
     Hello, LedgerRequest, append_frame, append_value, decode_messages, take_frame,
@@ -39,7 +39,11 @@ impl ClientNode {
             connections_per_executor: context.rng.random_range(1..=2),
             seed: context.rng.random(),
         };
-        let workload = Workload::new(context, process, Core::new(config, now));
+        let mut core = Core::new(config, now);
+        if context.cluster.uses_balancer(process) {
+            core.set_address_scope(AddressScope::Proxy);
+        }
+        let workload = Workload::new(context, process, core);
         Self { process, workload, links: BTreeMap::new() }
     }
 
@@ -98,10 +102,13 @@ impl ClientNode {
             match action {
                 Action::Connect(id, peer) => {
                     let server = match peer {
-                        Peer::Ledger(node) => node.into(),
-                        Peer::Executor { address, .. } | Peer::Relay(address) => {
-                            parse_address(&address)
+                        Peer::Ledger(_) if context.cluster.uses_balancer(self.process) => {
+                            context.rng.random_range(context.cluster.ledger_nodes.clone())
                         }
+                        Peer::Ledger(node) => node.into(),
+                        Peer::Executor { address, .. }
+                        | Peer::Relay(address)
+                        | Peer::Archive(address) => parse_address(&address),
                     };
                     let connection = context.open_connection(self.process, server);
                     context.write_trace(self.process, format_args!("c{connection} to p{server}"));

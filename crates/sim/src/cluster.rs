@@ -43,6 +43,7 @@ pub struct Cluster {
     pub refusal_probability: f64,
     /// The probability that a new match has a program, once its owner has deployed one.
     pub program_probability: f64,
+    pub has_balancer: bool,
     executor_settings: Vec<ExecutorSettings>,
 }
 
@@ -96,6 +97,7 @@ impl Cluster {
             has_tight_quotas: rng.random_ratio(1, 3),
             refusal_probability: draw_element(rng, &[0.0, 0.005, 0.02, 0.06]),
             program_probability: draw_element(rng, &[0.0, 0.3, 0.3, 0.8]),
+            has_balancer: false,
             executor_settings,
         }
     }
@@ -118,12 +120,18 @@ impl Cluster {
             has_tight_quotas: false,
             refusal_probability: 0.0,
             program_probability: 0.0,
+            has_balancer: false,
             executor_settings: (0..3).map(create_settings).collect(),
         }
     }
 
     pub fn contains(&self, process: ProcessIndex) -> bool {
         [&self.ledger_nodes, &self.executors, &CLIENTS].iter().any(|it| it.contains(&process))
+    }
+
+    /// The last client does not, because it probes each ledger node.
+    pub fn uses_balancer(&self, client: ProcessIndex) -> bool {
+        self.has_balancer && client + 1 < CLIENTS.end
     }
 
     pub fn list_processes(&self) -> Vec<ProcessIndex> {

@@ -51,6 +51,7 @@ impl ExecutorNode {
             address: context.cluster.get_address(process),
             region: settings.region.map(str::to_owned),
             zone: settings.zone.map(str::to_owned),
+            public_address: None,
             capacity: settings.capacity,
             capacity_bytes: settings.capacity_bytes,
             training_bytes: settings.training_bytes,

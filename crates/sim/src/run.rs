@@ -31,12 +31,15 @@ pub struct RunSummary {
     pub state_hash: StateHash,
 }
 
-/// Apart from the seed, only `faults` affects the result of a run.
+/// Apart from the seed, only `faults` and `balancer` affect the result of a run.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct RunOptions {
     /// Draw only the faults whose name contains one of these comma-separated strings.
     #[arg(long, value_delimiter = ',', value_parser = parse_fault_pattern)]
     pub faults: Vec<String>,
+    /// Let all clients but one reach the ledger through a load balancer that has no health checks.
+    #[arg(long)]
+    pub balancer: bool,
     /// Print each fault and protocol step.
     #[arg(long)]
     pub trace: bool,
@@ -62,7 +65,9 @@ pub(crate) struct Run {
 
 /// Panics if a promise is broken.
 pub fn run_simulation(seed: u64, options: &RunOptions) -> RunSummary {
-    let mut run = Run::start(Context::new(seed, options.trace, Cluster::draw), &options.faults);
+    let mut context = Context::new(seed, options.trace, Cluster::draw);
+    context.cluster.has_balancer = options.balancer;
+    let mut run = Run::start(context, &options.faults);
     while run.world.context.checker.get_height() < FAULT_PHASE_BLOCKS {
         // Faults that never let the ledger recover would make the run endless.
         if run.sample_time - Time::ZERO < Duration::from_secs(60 + run.sampled_height.0 * 2)

@@ -134,7 +134,7 @@ const RARE_PATHS: &[&str] = &[
 
 thread_local! {
     /// The seed and `RunOptions::faults`.
-    static CURRENT_RUN: Cell<Option<(u64, Vec<String>)>> = const { Cell::new(None) };
+    static CURRENT_RUN: Cell<Option<(u64, RunOptions)>> = const { Cell::new(None) };
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -172,21 +172,22 @@ fn install_panic_hook() {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         default_hook(information);
-        if let Some((seed, faults)) = CURRENT_RUN.take() {
+        if let Some((seed, RunOptions { faults, balancer, .. })) = CURRENT_RUN.take() {
             let faults: String =
                 faults.iter().flat_map(|pattern| [" --faults ", pattern]).collect();
             let message = information.payload_as_str().and_then(|text| text.lines().next());
             eprintln!("seed {seed} failed: {}", message.unwrap_or_default());
             eprintln!(
                 "reproduce with: cargo run --profile simulation -p leasehold-sim -- \
-                 --first-seed {seed} --count 1 --trace{faults}"
+                 --first-seed {seed} --count 1 --trace{faults}{}",
+                if balancer { " --balancer" } else { "" }
             );
         }
     }));
 }
 
 fn run_seed(seed: u64, options: &RunOptions) -> SuiteReport {
-    CURRENT_RUN.set(Some((seed, options.faults.clone())));
+    CURRENT_RUN.set(Some((seed, options.clone())));
     let result = panic::catch_unwind(|| run_simulation(seed, options));
     CURRENT_RUN.set(None);
     match result {

@@ -1,5 +1,4 @@
-// The client has one URL, that of a load balancer in
-// front of all voters. Each write must commit, or fail within 5 s with a message that names `ledgerUrls`.
+// The client has one URL, that of a load balancer in front of all voters. Each write must commit within 5 s.
 // The control lists the five voters.
 import { Transaction, isControl, log, runCase } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
@@ -27,9 +26,7 @@ await runCase(async () => {
     }),
   );
   results.forEach((result) => log(JSON.stringify(result)));
-  const failures = results.filter(
-    ({ error, durationMs }) => durationMs > 5000 || (error && !error.includes("ledgerUrls")),
-  );
+  const failures = results.filter(({ error, durationMs }) => durationMs > 5000 || error);
   return {
     hasPassed: failures.length === 0,
     message: `${failures.length} of ${CLIENT_COUNT} clients could not write on a healthy cluster. ${failures[0]?.error ?? ""}`,

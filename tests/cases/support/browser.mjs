@@ -1,10 +1,11 @@
 /** Runs the TypeScript SDK in a headless browser, with default preferences. FIREFOX and CHROMIUM name the programs. */
 /* global Client, Transaction, client, match -- Defined in the page. */
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
 import path from "node:path";
-import { waitUntil } from "./case.mjs";
+import { CHECKOUT, waitUntil } from "./case.mjs";
 import { replaceInFile } from "./cluster.mjs";
 
 /** nft recognizes the browser's sockets by this. */
@@ -32,15 +33,28 @@ export function separateHosts(cluster, getHostNumber = (node, index) => index + 
       "g",
     );
     paths.forEach((config) => replaceInFile(config, pattern, `${node.host}:$1`));
+    node.address = node.address.replace("127.0.0.1", node.host);
     node.http = node.http.replace("127.0.0.1", node.host);
   }
 }
 
 /** Returns a function that runs a function in the page. The page has `client`, which has no key. */
-export async function startBrowser(cluster, kind, clientOptions = {}, pageHeaders = {}) {
+export function startBrowser(cluster, kind, clientOptions = {}, pageHeaders = {}) {
+  const profile = fs.readFileSync(`${cluster.directory}/client.toml`, "utf8");
+  const chainId = /chain_id = "(.*)"/.exec(profile)[1];
+  const options = {
+    chainId,
+    ledgerUrls: cluster.voters.map((node) => node.http),
+    ...clientOptions,
+  };
+  return openPage(cluster.directory, kind, options, pageHeaders);
+}
+
+/** As `startBrowser`, without a `Cluster`. Chromium accepts any certificate. */
+export async function openPage(directory, kind, clientOptions, pageHeaders = {}) {
   let waitingResponse, handleResult;
   const server = http.createServer(async (request, response) => {
-    const file = path.join("clients/typescript/dist", path.normalize(request.url));
+    const file = path.join(CHECKOUT, "clients/typescript/dist", path.normalize(request.url));
     if (request.url === "/next") {
       const result = JSON.parse(Buffer.concat(await request.toArray()));
       waitingResponse = response;
@@ -50,8 +64,8 @@ export async function startBrowser(cluster, kind, clientOptions = {}, pageHeader
     else response.writeHead(200, { "content-type": "text/html", ...pageHeaders }).end(PAGE);
   });
   await once(server.listen(PAGE_PORT, "127.0.0.1"), "listening");
-  const profile = `${cluster.directory}/browser`;
-  fs.mkdirSync(profile);
+  const profile = `${directory}/browser`;
+  for (const name of [profile, `${directory}/logs`]) fs.mkdirSync(name, { recursive: true });
   const command =
     kind === "firefox"
       ? [process.env.FIREFOX ?? "firefox", "--headless", "--no-remote", "--profile", profile]
@@ -60,21 +74,19 @@ export async function startBrowser(cluster, kind, clientOptions = {}, pageHeader
           "--headless",
           "--no-sandbox",
           "--disable-gpu",
+          "--ignore-certificate-errors",
           "--disable-background-networking",
           "--remote-debugging-port=0",
           `--user-data-dir=${profile}`,
         ];
   // The PID namespace ends all of the browser's processes with the first.
-  const wrapper = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"];
-  const options = {
+  const namespaces = ["--pid", "--fork", "--kill-child", "--mount-proc"];
+  const log = fs.openSync(`${directory}/logs/browser.log`, "a");
+  spawn("unshare", [...namespaces, ...command, `http://127.0.0.1:${PAGE_PORT}/`], {
+    stdio: ["ignore", log, log],
     gid: BROWSER_GROUP_ID,
-    env: { ...process.env, HOME: profile, TMPDIR: cluster.directory },
-  };
-  cluster.spawnProcess(
-    [...wrapper, ...command, `http://127.0.0.1:${PAGE_PORT}/`],
-    `${cluster.directory}/logs/browser.log`,
-    options,
-  );
+    env: { ...process.env, HOME: profile, TMPDIR: directory },
+  });
   await waitUntil(`the page in ${kind}`, 60000, () => waitingResponse);
   const evaluate = async (run, argument) => {
     const result = await new Promise((resolve) => {
@@ -84,17 +96,11 @@ export async function startBrowser(cluster, kind, clientOptions = {}, pageHeader
     if (result.error) throw new Error(result.error);
     return result.value;
   };
-  const chainId = /chain_id = "(.*)"/.exec(
-    fs.readFileSync(`${cluster.directory}/client.toml`, "utf8"),
-  )[1];
   console.log(
-    await evaluate(
-      (options) => {
-        globalThis.client = new Client(options);
-        return navigator.userAgent;
-      },
-      { chainId, ledgerUrls: cluster.voters.map((node) => node.http), ...clientOptions },
-    ),
+    await evaluate((options) => {
+      globalThis.client = new Client(options);
+      return navigator.userAgent;
+    }, clientOptions),
   );
   return evaluate;
 }

@@ -61,6 +61,7 @@ export async function createDeployment({
   header = "",
   footer = "",
   program = BINARY,
+  editDeployment,
 } = {}) {
   await selectBinary(program);
   const voters = [1, 2, 3, 4, 5].map((number) => `ledger-${number}`);
@@ -83,9 +84,9 @@ export async function createDeployment({
     `version = 1\n${header}\nvoters = ${JSON.stringify(voters.map((name) => `${name}.example.net`))}\n` +
       `[[application]]\nname = "game"\nprefixes = ["match/", "wallet/"]\n${entries.join("")}${footer}\n`,
   );
-  await runCommand(
-    `leasehold init && deployment/manage install ${ALL_NODES} && deployment/manage wait ${ALL_NODES}`,
-  );
+  await runCommand("leasehold init");
+  editDeployment?.();
+  await runCommand(`deployment/manage install ${ALL_NODES} && deployment/manage wait ${ALL_NODES}`);
 }
 
 /** Follows "Restore" of docs/operations.md, and returns the output of `leasehold restore`. */

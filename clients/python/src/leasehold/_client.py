@@ -34,6 +34,7 @@ class Client:
         profile: str | os.PathLike[str] | None = None,
         *,
         chain_id: str | None = None,
+        url: str | None = None,
         voters: Sequence[str] | None = None,
         replicas: Sequence[str] | None = None,
         archives: Sequence[str] | None = None,
@@ -43,10 +44,11 @@ class Client:
         token: str | None = None,
         timeout_s: float | None = None,
     ) -> None:
-        """Takes either `profile`, or `chain_id` and `voters`. It connects when it needs to.
+        """Takes either `profile`, or `chain_id` with `url` or `voters`. It connects on demand.
 
         Args:
             profile: The path of a profile, which names the nodes and may name a key.
+            url: That of a proxy or a load balancer, instead of the lists of addresses.
             voters: The `host:port` of each voter, by index. Likewise for the other nodes.
             ca: The path of the certificate authority. With it, every connection uses TLS.
             key: The contents of a key file. Without one the client can read, and join with a token.
@@ -58,6 +60,7 @@ class Client:
             {
                 "profile": profile and os.fspath(profile),
                 "chain_id": chain_id,
+                "url": url,
                 "voters": voters,
                 "replicas": replicas,
                 "archives": archives,

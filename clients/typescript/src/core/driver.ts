@@ -94,7 +94,8 @@ export class Driver {
     this.#socketUrls = new SocketUrls(options.ledgerUrls, options.archiveUrls);
     const input = createValue({
       ...coreOptions,
-      nodeCount: options.ledgerUrls.length,
+      nodeCount: this.#socketUrls.nodeCount,
+      hasProxy: this.#socketUrls.hasProxy,
       archiveCount: options.archiveUrls.length,
       seed: crypto.getRandomValues(new Uint8Array(32)),
     });
@@ -359,7 +360,7 @@ export class Driver {
   /** `peer` is the index of a ledger node, or the address of an executor or a relay. */
   #openSocket(id: number, peer: number | string): void {
     const { createSocket } = this.#options;
-    const url = this.#socketUrls.getUrl(peer);
+    let url = String(peer);
     const connection = BigInt(id);
     const handleDisconnect = (reason: string): void => {
       this.#advanceCore(() => {
@@ -368,6 +369,7 @@ export class Driver {
       });
     };
     try {
+      url = this.#socketUrls.getUrl(peer);
       const socket = new Socket(url, createSocket, {
         handleOpen: () => {
           this.#runCore(() => {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use leasehold_config::Profile;
 use leasehold_protocol::wire::RelayStatus;
-use leasehold_rpc::{get_relay_status, limit_duration};
+use leasehold_rpc::{get_relay_status, limit_duration, request_relay_status};
 use serde::Serialize;
 
 use super::output::{format_optional, format_table};
+use crate::node_connections::find_public_addresses;
 
 /// A relay that takes longer is shown as unreachable.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,14 +23,23 @@ pub struct Relay {
     pub status: Option<RelayStatus>,
 }
 
-pub async fn read_relays(profile: &Profile) -> std::io::Result<Vec<Relay>> {
+pub async fn read_relays(profile: &Profile) -> anyhow::Result<Vec<Relay>> {
     let connector = profile.create_connector()?;
+    let addresses = find_public_addresses(profile, &connector).await?.relays;
     let read_status = async |address: &String| {
-        let request = get_relay_status(&connector, address, profile.chain_id);
+        let request = async {
+            // A proxy has its own certificate, not a relay's.
+            match address.contains('/') || profile.url.is_some() {
+                true => {
+                    request_relay_status(connector.connect(address).await?, profile.chain_id).await
+                }
+                false => get_relay_status(&connector, address, profile.chain_id).await,
+            }
+        };
         limit_duration(RELAY_TIMEOUT, request).await.ok()
     };
-    let statuses = join_all(profile.relays.iter().map(read_status)).await;
-    let relays = profile.relays.iter().enumerate().map(|(index, address)| Relay {
+    let statuses = join_all(addresses.iter().map(read_status)).await;
+    let relays = addresses.iter().enumerate().map(|(index, address)| Relay {
         address: address.clone(),
         reachable: statuses[index].is_some(),
         safe_to_restart: can_stop_relay(index, &statuses),

@@ -6,10 +6,13 @@ use bytesize::ByteSize;
 use clap::Args;
 use futures_util::future::join_all;
 use leasehold_api::{Group, Lease, QuotasResponse, Status};
-use leasehold_client::{NodeChoice, ReadOptions};
+use leasehold_client::{Client, NodeChoice, ReadOptions};
+use leasehold_config::Profile;
 use leasehold_ledger_state::LATE_RENEWAL_BLOCKS;
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
-use leasehold_protocol::{Agreement, Answer, Consistency, Height, NodeIndex, NodeRole, Query};
+use leasehold_protocol::{
+    Agreement, Answer, Consistency, Height, NodeIndex, NodeRole, NodeStatus, Query,
+};
 use leasehold_rpc::{can_stop_archive, can_stop_voter};
 use serde::Serialize;
 
@@ -17,6 +20,9 @@ use super::Context;
 use super::output::{Failure, Result, format_optional, format_table, format_variant};
 use super::quotas::summarize_quotas;
 use super::relays::{Relay, format_relays, read_relays};
+use crate::node_connections::{
+    ConnectedNode, connect_to_addresses, connect_to_nodes, find_public_addresses,
+};
 
 /// A node that takes longer is shown as unreachable.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -100,13 +106,17 @@ pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -
     }
 }
 
-async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
-    let client = context.client.with_timeout(NODE_TIMEOUT.min(context.timeout));
-    let addresses =
-        [context.profile.list_ledger_addresses(), context.profile.archives.clone()].concat();
-    let first_archive = client.get_node_count();
-    let requests = (0..addresses.len() as NodeIndex).map(|node| client.get_status(node));
-    let (results, relays) = tokio::join!(join_all(requests), read_relays(&context.profile));
+/// The status of each voter by index, then of each replica, and from `first_archive` of each archive.
+struct NodeStatuses {
+    addresses: Vec<String>,
+    statuses: Vec<Option<NodeStatus>>,
+    first_archive: usize,
+}
+
+async fn read_listed_nodes(client: &Client, profile: &Profile) -> Result<NodeStatuses> {
+    let addresses = [profile.list_ledger_addresses(), profile.archives.clone()].concat();
+    let results =
+        join_all((0..addresses.len() as NodeIndex).map(|node| client.get_status(node))).await;
     if let (true, Err(error)) = (results.iter().all(|result| result.is_err()), &results[0]) {
         // A refusal, such as of another chain, says more than a timeout.
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
@@ -115,15 +125,53 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         let error = refusal.unwrap_or(error);
         return Err(Failure::new(code, format!("no ledger node answers: {error}")));
     }
-    let statuses: Vec<_> =
-        results.iter().map(|result| result.as_ref().ok().map(Status::from)).collect();
+    let statuses = results.into_iter().map(|result| result.ok()).collect();
+    Ok(NodeStatuses { addresses, statuses, first_archive: client.get_node_count() })
+}
+
+/// A voter that the proxy does not choose is shown as unreachable, and a replica is left out.
+async fn read_proxied_nodes(profile: &Profile, url: &str) -> anyhow::Result<NodeStatuses> {
+    let connector = profile.create_connector()?;
+    let mut statuses = vec![None; VOTER_COUNT];
+    for ConnectedNode { status, .. } in connect_to_nodes(profile, &connector).await? {
+        match statuses[..VOTER_COUNT].get_mut(usize::from(status.index)) {
+            Some(voter) => *voter = Some(status),
+            None => statuses.push(Some(status)),
+        }
+    }
+    let (first_archive, mut addresses) = (statuses.len(), vec![url.to_owned(); statuses.len()]);
+    let archives = find_public_addresses(profile, &connector).await?.archives;
+    let read_archive = async |address: &[String]| {
+        Some(connect_to_addresses(address, profile, &connector).await.ok()?.pop()?.status)
+    };
+    statuses.extend(join_all(archives.chunks(1).map(read_archive)).await);
+    addresses.extend(archives);
+    Ok(NodeStatuses { addresses, statuses, first_archive })
+}
+
+async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
+    let (client, profile) =
+        (context.client.with_timeout(NODE_TIMEOUT.min(context.timeout)), &context.profile);
+    let read_nodes = async {
+        let Some(url) = &profile.url else { return read_listed_nodes(&client, profile).await };
+        read_proxied_nodes(profile, url).await.map_err(|error| {
+            let refusal = error.downcast_ref().and_then(leasehold_net::find_protocol_error);
+            Failure::new(
+                refusal.map_or("unavailable", |refusal| refusal.get_code()),
+                format!("{error:#}"),
+            )
+        })
+    };
+    let (nodes, relays) = tokio::join!(read_nodes, read_relays(profile));
+    let NodeStatuses { addresses, statuses: reports, first_archive } = nodes?;
+    let statuses: Vec<_> = reports.iter().map(|status| status.as_ref().map(Status::from)).collect();
     let serving = statuses.iter().flatten().filter(|status| status.role != NodeRole::Recovering);
     // A replica's index in the deployment is not that in the profile once another is removed.
     let latest_index = (statuses.iter().zip(0..))
         .filter_map(|(status, index)| Some((status.as_ref()?, index)))
         .filter(|(status, _)| status.role != NodeRole::Recovering)
         .max_by_key(|(status, _)| status.height)
-        .map(|(_, index)| index);
+        .map(|(_, index): (_, NodeIndex)| index);
     let leader =
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
     // Any restart during a dispute may remove a digest that the chain needs.
@@ -134,8 +182,11 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     let mut quotas = None;
     if let Some(latest_index) = latest_index {
         // A local read also works without a quorum, when this command matters most.
-        let (consistency, node) =
-            (Consistency::MinHeight(Height(0)), NodeChoice::Only(latest_index));
+        let (min_height, node) = match (&profile.url, &reports[usize::from(latest_index)]) {
+            (Some(_), Some(status)) => (status.height, NodeChoice::Any),
+            _ => (Height(0), NodeChoice::Only(latest_index)),
+        };
+        let consistency = Consistency::MinHeight(min_height);
         let (report_height, report) = client.read_quotas(ReadOptions { consistency, node }).await?;
         quotas = Some(QuotasResponse::new(report_height, report));
         let answer = client.query(Query::Leases(None), ReadOptions { consistency, node }).await?;
@@ -147,7 +198,6 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
             groups = infos.iter().map(Group::from).collect();
         }
     }
-    let reports = Vec::from_iter(results.into_iter().map(|result| result.ok()));
     let nodes = addresses.into_iter().enumerate().map(|(index, address)| LedgerNode {
         address,
         reachable: statuses[index].is_some(),
@@ -347,6 +397,7 @@ mod tests {
     fn counts_no_capacity_of_an_executor_whose_renewal_is_late() {
         let renewal_height = 10;
         let leases = ["stopping", "other"].map(|executor| Lease {
+            public_address: None,
             id: 1,
             executor: executor.to_owned(),
             address: String::new(),

@@ -17,10 +17,13 @@ use leasehold_protocol::wire::{LedgerResponse, NodeOperation};
 use leasehold_protocol::{Height, NodeRole, StateHash, create_no_archive_error};
 
 use super::ProfileArguments;
-use super::nodes::{ConnectedNode, connect_to_addresses, take_named_node};
+use super::nodes::take_named_node;
 use super::past_backup::replay_stream;
 use super::pending_backup::PendingBackup;
 use crate::init::{DeploymentArguments, print_principal_commands};
+use crate::node_connections::{
+    ConnectedNode, connect_to_addresses, connect_to_nodes, find_public_addresses,
+};
 
 /// Limits silence only, because a chunk can take any time on a slow link.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,12 +59,15 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     let mut backup = PendingBackup::create(&arguments.file)?;
     let profile = arguments.profile.load_profile()?;
     let connector = profile.create_connector()?;
-    let addresses = match arguments.height {
-        Some(_) => profile.archives.clone(),
-        None => profile.list_ledger_addresses(),
+    let connect_to_sources = async || {
+        if arguments.height.is_none() {
+            return connect_to_nodes(&profile, &connector).await;
+        }
+        let addresses = find_public_addresses(&profile, &connector).await?.archives;
+        ensure!(!addresses.is_empty(), create_no_archive_error(&[]));
+        connect_to_addresses(&addresses, &profile, &connector).await
     };
-    ensure!(!addresses.is_empty(), create_no_archive_error(&[]));
-    let mut nodes = connect_to_addresses(&addresses, &profile, &connector).await?;
+    let mut nodes = connect_to_sources().await?;
     let preference =
         [NodeRole::Replica, NodeRole::Follower, NodeRole::Leader, NodeRole::Recovering];
     nodes.sort_by_key(|ConnectedNode { status, .. }| {
@@ -103,7 +109,7 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
         }
         backup = PendingBackup::create(&arguments.file)?;
         // The other connections have been idle, and may have been closed.
-        nodes = connect_to_addresses(&addresses, &profile, &connector).await?;
+        nodes = connect_to_sources().await?;
     }
 }
 

@@ -5,15 +5,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use futures_util::future::join_all;
-use leasehold_config::Profile;
-use leasehold_net::Connector;
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation};
-use leasehold_protocol::{NodeRole, NodeStatus, SignaturePurpose};
-use leasehold_rpc::{NodeConnection, limit_duration};
+use leasehold_protocol::wire::NodeOperation;
+use leasehold_protocol::{NodeRole, NodeStatus};
+use leasehold_rpc::limit_duration;
 
 use super::{CordonArguments, ProfileArguments};
+use crate::node_connections::{ConnectedNode, connect_to_nodes};
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -24,55 +22,6 @@ pub struct TransferArguments {
     target: Option<String>,
     #[command(flatten)]
     profile: ProfileArguments,
-}
-
-/// A ledger node that answers.
-pub struct ConnectedNode {
-    pub status: NodeStatus,
-    pub connection: NodeConnection,
-}
-
-impl ConnectedNode {
-    /// Returns the first response.
-    pub async fn start_operation(
-        &mut self,
-        profile: &Profile,
-        operation: NodeOperation,
-    ) -> Result<LedgerResponse> {
-        let key = profile.load_key()?.context("the profile has no key")?;
-        let digest = SignaturePurpose::Connection.compute_digest(&self.connection.nonce);
-        let (key, proof) = (key.get_public_key(), key.sign_digest(&digest).to_vec().into());
-        self.connection.send_request(&LedgerRequest::Operate { id: 0, key, proof, operation }).await
-    }
-}
-
-/// Connects to the voters and the replicas.
-pub async fn connect_to_nodes(
-    profile: &Profile,
-    connector: &Connector,
-) -> Result<Vec<ConnectedNode>> {
-    connect_to_addresses(&profile.list_ledger_addresses(), profile, connector).await
-}
-
-/// Returns the nodes that answer, or the first node's error if none does.
-pub async fn connect_to_addresses(
-    addresses: &[String],
-    profile: &Profile,
-    connector: &Connector,
-) -> Result<Vec<ConnectedNode>> {
-    let attempts = addresses.iter().map(async |address| {
-        connector.wait_for_lookup(address).await;
-        limit_duration(STATUS_TIMEOUT, async move {
-            let mut connection = NodeConnection::open(connector, address, profile.chain_id).await?;
-            Ok(ConnectedNode { status: connection.get_status().await?, connection })
-        })
-        .await
-    });
-    let mut results = join_all(attempts).await;
-    if results.iter().any(Result::is_ok) {
-        results.retain(Result::is_ok);
-    }
-    results.into_iter().collect::<Result<_>>().context("no ledger node answers")
 }
 
 pub fn take_named_node(nodes: &mut Vec<ConnectedNode>, name: &str) -> Result<ConnectedNode> {

@@ -10,8 +10,8 @@ use leasehold_rpc::limit_duration;
 use serde_json::json;
 
 use super::ProfileArguments;
-use super::nodes::connect_to_nodes;
 use crate::client::relays::read_relays;
+use crate::node_connections::connect_to_nodes;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

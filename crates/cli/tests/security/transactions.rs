@@ -69,6 +69,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
     let key = fixture.load_key("other-executor");
     let (executor, address) = ("other".to_owned(), "127.0.0.1:1".to_owned());
     let registration = Body::Register(leasehold_protocol::Registration {
+        public_address: None,
         executor,
         address,
         capacity: 1,

@@ -200,6 +200,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
     let executor = "scripted".to_owned();
     let address = system.get_node(EXECUTORS[0]).address.clone();
     let body = Body::Register(leasehold_protocol::Registration {
+        public_address: None,
         executor: executor.clone(),
         address,
         capacity: 10_000,

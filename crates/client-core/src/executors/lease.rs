@@ -7,7 +7,7 @@ use leasehold_protocol::{Height, LeaseInfo, Time};
 
 use super::health::STALL_DELAY;
 use super::link::IDLE_TIMEOUT;
-use crate::{HandleId, SortedMap};
+use crate::{AddressScope, HandleId, SortedMap};
 
 /// Long enough for the stall to be noticed, and for a new connection to fail too.
 const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
@@ -153,6 +153,7 @@ impl Lease {
     pub(super) fn complete_query(
         &mut self,
         now: Time,
+        scope: AddressScope,
         answer: Option<(Height, Option<&LeaseInfo>)>,
     ) -> SortedMap<HandleId, ()> {
         self.is_querying = false;
@@ -160,7 +161,8 @@ impl Lease {
         self.query_height = height + 1;
         match info {
             Some(info) => {
-                self.set_endpoint(&info.executor, &info.address);
+                let address = scope.choose_address(&info.address, &info.public_address);
+                self.set_endpoint(&info.executor, address);
                 self.renewal_height = info.renewal_height;
             }
             None => self.reachability = Reachability::Ended,

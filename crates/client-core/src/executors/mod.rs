@@ -118,7 +118,10 @@ impl Executors {
                 link.use_time = now;
                 continue;
             }
-            let StandbyAddress { group, lease, ref executor, ref address, .. } = *standby.address;
+            let StandbyAddress {
+                group, lease, ref executor, ref address, ref public_address, ..
+            } = *standby.address;
+            let address = environment.network.scope.choose_address(address, public_address);
             self.get_executor(now, lease).lease.set_endpoint(executor, address);
             standby.connection = self.connect_link(environment, lease, Some(0));
             if let Some(connection) = standby.connection {
@@ -154,7 +157,9 @@ impl Executors {
         answer: Option<(Height, Option<&LeaseInfo>)>,
     ) {
         if let Some(executor) = self.executors.get_mut(&id) {
-            environment.ready.extend(executor.lease.complete_query(environment.now, answer).keys());
+            let handles =
+                executor.lease.complete_query(environment.now, environment.network.scope, answer);
+            environment.ready.extend(handles.keys());
         }
     }
 
@@ -194,7 +199,8 @@ impl Executors {
         handle: HandleId,
         is_dedicated: bool,
     ) {
-        let StandbyAddress { lease, ref executor, ref address, .. } = *standby;
+        let StandbyAddress { lease, ref executor, ref address, ref public_address, .. } = *standby;
+        let address = environment.network.scope.choose_address(address, public_address);
         self.get_executor(environment.now, lease).lease.set_endpoint(executor, address);
         if is_dedicated {
             let connection = open_link(environment, &mut self.links, lease, address);

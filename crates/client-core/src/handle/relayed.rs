@@ -14,6 +14,7 @@ use rand::Rng;
 use super::{Credential, Handle, Phase, Startup};
 use crate::backoff::{Backoff, Schedule};
 use crate::core::Context;
+use crate::relays::{RelaySource, Relays};
 use crate::{Conflict, ConnectionId, ConnectionState, Error, Event, Records, State};
 
 /// The delay after every relay has failed in turn.
@@ -50,6 +51,8 @@ pub(super) struct RelayLink {
     /// The position after which an end has reported dropped updates.
     gap_position: Option<UpdatePosition>,
     pub standby: Option<String>,
+    /// While the ledger has to say whether there are relays: the number of its earlier denials.
+    discovery: Option<u32>,
 }
 
 impl RelayLink {
@@ -57,11 +60,13 @@ impl RelayLink {
     pub fn for_credential(context: &mut Context, credential: &Credential) -> Option<Box<Self>> {
         let Credential::Token(encoding) = credential else { return None };
         let is_observer = |token: Token| matches!(token.access, Access::Observer { .. });
-        (!context.relays.addresses.is_empty()
+        let Relays { source, empty_answer_count, .. } = context.relays;
+        let discovery = (source == RelaySource::Unknown).then_some(empty_answer_count);
+        ((discovery.is_some() || !context.relays.addresses.is_empty())
             && Token::decode_unverified(encoding).is_ok_and(is_observer))
         .then(|| {
             let index = context.environment.random.random::<u16>().into();
-            Box::new(Self { index, home_index: index, ..Self::default() })
+            Box::new(Self { index, home_index: index, discovery, ..Self::default() })
         })
     }
 
@@ -91,8 +96,21 @@ impl Handle {
         let handle = self.outcomes.handle;
         if self.admission.get_close_reason().is_some() {
             self.advance_closing(context);
+        } else if let Some(empty_answer_count) = link.discovery
+            && context.relays.source == RelaySource::Unknown
+        {
+            if context.relays.empty_answer_count == empty_answer_count {
+                context.ledger.request_addresses(&mut context.environment, true);
+            } else {
+                self.start_locating(self.outcomes.delegation, false);
+                context.environment.ready.push(handle);
+            }
         } else if link.connection.is_none() && link.backoff.is_due(now) {
-            let Context { relays, environment, .. } = context;
+            let Context { relays, environment, ledger, .. } = context;
+            if relays.source != RelaySource::Application {
+                link.discovery = None;
+                ledger.request_addresses(environment, false);
+            }
             let round = link.failure_count / relays.addresses.len();
             link.connection = Some(relays.connect_handle(environment, handle, (link.index, round)));
             self.send_observe(context);

@@ -1,6 +1,7 @@
 //! Requests to the ledger. [`Ledger`] routes responses and failures to the mechanism that they
 //! concern: [`Nodes`], [`Queries`], [`Submissions`] or [`Watches`].
 
+mod balancer;
 mod deadline;
 mod nodes;
 mod queries;
@@ -11,6 +12,7 @@ mod watches;
 use std::sync::Arc;
 use std::time::Duration;
 
+use balancer::Discovery;
 use deadline::Deadline;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{
@@ -71,6 +73,7 @@ pub(crate) struct Ledger {
     queries: Queries,
     submissions: Submissions,
     watches: Watches,
+    discovery: Discovery,
     /// The time of the last read that the application started.
     application_read_time: Option<Time>,
     refresh_leader_at: Time,
@@ -86,6 +89,7 @@ impl Ledger {
             queries: Queries::default(),
             submissions: Submissions::default(),
             watches: Watches::default(),
+            discovery: Discovery::default(),
             application_read_time: None,
             refresh_leader_at: environment.now + LEADER_REFRESH_INTERVAL,
             close_at: environment.now,
@@ -111,6 +115,9 @@ impl Ledger {
         let id = environment.allocate_request_id();
         if self.admit_request(environment, id) {
             let credential = credential.filter(|_| query.may_be_private());
+            if Pool::for_query(&query) == Pool::Archives {
+                self.discover_archives(environment);
+            }
             let request = LedgerRequest::Query { id, consistency: read.consistency, query };
             self.queries.start_query(
                 environment,
@@ -251,6 +258,11 @@ impl Ledger {
         source: Source,
         response: LedgerResponse,
     ) {
+        if let LedgerResponse::Status { status, .. } = &response
+            && self.get_nodes(source).check_progress(environment.now, source.node, status)
+        {
+            return self.drop_connection(environment, source, "it has no new blocks");
+        }
         match response {
             LedgerResponse::Answer { id: PROBE_ID, height, .. } => {
                 let nodes = self.get_nodes(source);
@@ -288,7 +300,7 @@ impl Ledger {
             }
             LedgerResponse::Status { id, status } => {
                 let had_height = nodes.has_current_height(now);
-                let leader = nodes.observe_status(now, &status);
+                let leader = nodes.observe_status(now, node, &status);
                 if let Some(leader) = leader {
                     submissions.detach_submissions(now, |node| node != leader);
                 }
@@ -360,6 +372,9 @@ impl Ledger {
     fn check_requests(&mut self, environment: &mut Environment, elapsed: Duration) {
         self.check_connections(environment, false);
         self.close_redundant_downloads(environment);
+        if self.queries.has_archive_query() {
+            self.discover_archives(environment);
+        }
         let (now, Self { nodes, queries, submissions, .. }) = (environment.now, &mut *self);
         if nodes.is_downloading(environment) || nodes.is_uploading(environment) {
             queries.extend_timeouts(elapsed);

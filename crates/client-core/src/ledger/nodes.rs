@@ -10,6 +10,7 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
+use super::balancer::Progress;
 use super::route::{Outage, Route};
 use crate::Credential;
 use crate::backoff::{Backoff, Schedule};
@@ -62,11 +63,18 @@ struct Node {
     outage: Option<Outage>,
     /// The established connections that fell silent since the last result from the node.
     silence_count: u32,
+    progress: Progress,
 }
 
 pub(crate) struct Nodes {
     nodes: Vec<Node>,
     first_archive: usize,
+    /// A connection may reach any node, so `leader` and `relay` only name connections.
+    pub(super) is_balanced: bool,
+    /// `leader` is such a connection, and has reached the leader of `term` itself.
+    reaches_leader: bool,
+    /// The archives that the ledger has named, unless the application lists them.
+    pub(super) discovered_archives: Option<Vec<String>>,
     /// For each pool, the offset at which its rotation continues.
     next_offsets: [usize; 2],
     /// An assumption, which refusals and statuses correct.
@@ -94,6 +102,9 @@ impl Nodes {
         Self {
             nodes: (0..node_count + archive_count).map(|_| Node::default()).collect(),
             first_archive: node_count,
+            is_balanced: false,
+            reaches_leader: false,
+            discovered_archives: None,
             next_offsets: [environment.random.random_range(0..node_count); 2],
             leader: 0,
             term: 0,
@@ -105,6 +116,29 @@ impl Nodes {
             report_time: environment.now,
             confirmation_time: None,
             last_failure: None,
+        }
+    }
+
+    pub(super) fn use_load_balancer(&mut self) {
+        self.is_balanced = true;
+        self.discovered_archives = (self.nodes.len() == self.first_archive).then(Vec::new);
+    }
+
+    /// Returns the number of archives. It never falls, because requests name them by index.
+    pub(super) fn set_archive_addresses(&mut self, addresses: Vec<String>) -> usize {
+        if let Some(archives) = self.discovered_archives.as_mut().filter(|_| !addresses.is_empty())
+        {
+            while self.nodes.len() < self.first_archive + addresses.len() {
+                self.nodes.push(Node::default());
+            }
+            *archives = addresses;
+        }
+        self.nodes.len() - self.first_archive
+    }
+
+    pub(super) fn request_addresses(&mut self, environment: &mut Environment) {
+        if let Some(node) = self.choose_node(environment.now, Pool::Ledger) {
+            self.send_probe(environment, node, &LedgerRequest::PublicAddresses);
         }
     }
 
@@ -160,7 +194,10 @@ impl Nodes {
     }
 
     pub(super) fn get_route(&self) -> Route {
-        self.relay.map_or(Route::Direct(self.leader), Route::Relay)
+        match self.relay {
+            None if !self.is_balanced => Route::Direct(self.leader),
+            relay => Route::Relay(relay.unwrap_or(self.leader)),
+        }
     }
 
     /// Starts, moves or ends relaying. Returns whether the route has changed.
@@ -199,12 +236,36 @@ impl Nodes {
         (self.leader, self.is_leader_known) = (other.leader, other.is_leader_known);
     }
 
-    /// Returns the leader if `status` is the newest statement of it.
-    pub(super) fn observe_status(&mut self, now: Time, status: &NodeStatus) -> Option<NodeIndex> {
+    /// Returns whether the connection to `index` should be replaced, because it may reach another node.
+    pub(super) fn check_progress(
+        &mut self,
+        now: Time,
+        index: NodeIndex,
+        status: &NodeStatus,
+    ) -> bool {
+        // A list that is in another order, or that names a load balancer, is used as one.
+        self.is_balanced |= self.is_voter(index)
+            && (status.index != index
+                || status.leader.is_some_and(|leader| !self.is_voter(leader)));
+        self.is_balanced
+            && usize::from(index) < self.first_archive
+            && self.get_node_mut(index).progress.observe_status(now, status)
+    }
+
+    /// Returns the leader if `status`, which is from `index`, is the newest statement of it.
+    pub(super) fn observe_status(
+        &mut self,
+        now: Time,
+        index: NodeIndex,
+        status: &NodeStatus,
+    ) -> Option<NodeIndex> {
         if status.role == NodeRole::Recovering {
             return None;
         }
         self.confirm_height(now, status.height);
+        if self.is_balanced {
+            return self.choose_connection(index, status);
+        }
         let is_newer = status.term > self.term
             || (status.term == self.term && status.role == NodeRole::Leader);
         let leader = status.leader.filter(|&leader| is_newer && self.is_voter(leader))?;
@@ -213,8 +274,24 @@ impl Nodes {
         Some(leader)
     }
 
+    /// Sends transactions on the first connection that knows the latest term's leader, and then on the
+    /// first that reaches it. Returns `index` if what was sent on the others may be lost.
+    fn choose_connection(&mut self, index: NodeIndex, status: &NodeStatus) -> Option<NodeIndex> {
+        let (is_leader, old_term) = (status.role == NodeRole::Leader, self.term);
+        let is_better = status.term > old_term
+            || (status.term == old_term && is_leader && !self.reaches_leader);
+        if !is_better || status.leader.is_none() || !self.is_voter(index) {
+            return None;
+        }
+        (self.term, self.leader, self.relay) = (status.term, index, None);
+        (self.is_leader_known, self.reaches_leader) = (true, is_leader);
+        (status.term > old_term).then_some(index)
+    }
+
     /// Replaces the assumed leader if it is `node`, which does not lead or does not respond.
     pub(super) fn abandon_leader(&mut self, node: NodeIndex, hint: Option<NodeIndex>) {
+        let hint = hint.filter(|_| !self.is_balanced);
+        self.reaches_leader &= self.leader != node;
         if let Some(relay) = self.relay {
             // A relay's view of the leader is better than a guess.
             if let Some(hint) =
@@ -273,9 +350,16 @@ impl Nodes {
         environment: &mut Environment,
         index: NodeIndex,
     ) -> Option<ConnectionId> {
-        let node = self.get_node_mut(index);
+        let node = &mut self.nodes[usize::from(index)];
         if node.connection.is_none() && node.reconnect.is_due(environment.now) {
-            node.connection = Some(environment.network.connect(Peer::Ledger(index)));
+            let offset = usize::from(index).checked_sub(self.first_archive);
+            let peer = match (&self.discovered_archives, offset) {
+                (Some(archives), Some(offset)) => {
+                    Peer::Archive(archives[offset % archives.len()].clone())
+                }
+                _ => Peer::Ledger(index),
+            };
+            node.connection = Some(environment.network.connect_node(peer, Some(index)));
         }
         node.connection
     }
@@ -426,7 +510,7 @@ impl Nodes {
             node.close_connection(environment);
             node.outage = None;
         }
-        (self.last_failure, self.relay) = (None, None);
+        (self.last_failure, self.relay, self.reaches_leader) = (None, None, false);
     }
 
     pub fn get_last_failure(&self) -> Option<&str> {
@@ -480,6 +564,7 @@ impl Node {
             self.reconnect = Backoff::default();
         }
         (self.silent_since, self.read_time) = (None, Time::ZERO);
+        self.progress = Progress::default();
     }
 }
 

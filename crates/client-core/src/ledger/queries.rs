@@ -81,7 +81,7 @@ impl Queries {
             _ => (Consistency::Linearizable, Pool::Ledger),
         };
         let (pool_size, is_history) = (nodes.get_indexes(pool).len(), pool == Pool::Archives);
-        if pool_size == 0 {
+        if pool_size == 0 && nodes.discovered_archives.is_none() {
             return environment.fail_request(id, create_no_archive_error(&[]));
         }
         let may_lack_height = is_history || matches!(consistency, Consistency::AtHeight(_));
@@ -102,6 +102,22 @@ impl Queries {
             last_refusal: None,
         };
         self.pending.get_or_insert_with(id, || Box::new(query)).send_copy(environment, nodes);
+    }
+
+    pub fn has_archive_query(&self) -> bool {
+        self.pending.values().any(|query| query.pool == Pool::Archives)
+    }
+
+    /// For the queries that have waited for the archives' addresses.
+    pub fn set_archive_count(&mut self, archive_count: usize) {
+        for query in self.pending.values_mut() {
+            if query.pool == Pool::Archives
+                && query.copies.is_empty()
+                && query.last_refusal.is_none()
+            {
+                query.gap_retry_count = archive_count;
+            }
+        }
     }
 
     pub fn handle_answer(

@@ -279,6 +279,11 @@ impl Submissions {
                 // Later redirections wait for a tick, or two outdated hints would form a busy loop.
                 let is_first_refusal = submission.last_refusal.replace(error).is_none();
                 nodes.abandon_leader(node, hint);
+                // A status shows whether the connection reaches another node than its index names, or
+                // one that has no blocks.
+                if hint == Some(node) || nodes.is_balanced {
+                    nodes.discover_leader(environment);
+                }
                 if is_first_refusal && hint.is_some() {
                     self.send_submission(environment, nodes, id);
                 }

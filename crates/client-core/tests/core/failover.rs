@@ -22,6 +22,7 @@ fn open_protected_handles(handle_count: u32) -> Fixture {
     let (mut fixture, handles) = open_handles(handle_count.into(), 0, false);
     let (executor, address) = ("standby".to_owned(), "standby:1".to_owned());
     let standby = StandbyAddress {
+        public_address: None,
         group: GROUP,
         term: GroupEpoch(1),
         lease: STANDBY,

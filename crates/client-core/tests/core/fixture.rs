@@ -8,13 +8,13 @@ use std::time::Duration;
 use leasehold_client_core::{Action, ConnectionId, Core, CoreConfig, Peer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{
-    ExecutorRequest, ExecutorResponse, Hello, LedgerRequest, LedgerResponse, RequestId,
-    append_frame, append_value, decode_messages, take_frame,
+    ExecutorRequest, ExecutorResponse, Hello, LedgerRequest, LedgerResponse, PublicAddresses,
+    RequestId, append_frame, append_value, decode_messages, take_frame,
 };
 use leasehold_protocol::{
-    Answer, ChainId, CommittedState, Consistency, DelegationInfo, Height, LeaseId, LeaseInfo,
-    NodeIndex, NodeRole, NodeStatus, Parameters, Query, Receipt, Sequence, SignedTransaction,
-    SigningKey, StateHash, Time,
+    Answer, ChainId, CommittedState, Consistency, DelegationInfo, Error, Height, LeaseId,
+    LeaseInfo, NodeIndex, NodeRole, NodeStatus, Parameters, Query, Receipt, Sequence,
+    SignedTransaction, SigningKey, StateHash, Time,
 };
 
 const CHAIN_ID: ChainId = ChainId([1; 8]);
@@ -82,6 +82,15 @@ pub struct Fixture {
     received_bytes: BTreeMap<ConnectionId, u64>,
     established: BTreeSet<ConnectionId>,
     pub requests: Vec<(ConnectionId, NodeIndex, LedgerRequest)>,
+    /// If it has nodes, each connection to the ledger reaches the next of them, whatever its index.
+    pub balanced_nodes: VecDeque<NodeIndex>,
+    /// The node that each such connection has reached.
+    pub reached_nodes: BTreeMap<ConnectionId, NodeIndex>,
+    /// They have no leader and no blocks, and answer only a status.
+    pub isolated_nodes: BTreeSet<NodeIndex>,
+    pub public_addresses: PublicAddresses,
+    /// That of every executor.
+    pub public_address: Option<String>,
 }
 
 impl Fixture {
@@ -145,6 +154,11 @@ impl Fixture {
             peers: BTreeMap::new(),
             established: BTreeSet::new(),
             requests: Vec::new(),
+            balanced_nodes: VecDeque::new(),
+            reached_nodes: BTreeMap::new(),
+            isolated_nodes: BTreeSet::new(),
+            public_addresses: PublicAddresses::default(),
+            public_address: None,
         }
     }
 
@@ -275,6 +289,10 @@ impl Fixture {
         match action {
             Action::Connect(connection, peer) => {
                 self.connect_count += 1;
+                if let (Peer::Ledger(_), Some(&node)) = (&peer, self.balanced_nodes.front()) {
+                    self.reached_nodes.insert(connection, node);
+                    self.balanced_nodes.rotate_left(1);
+                }
                 self.peers.insert(connection, peer);
                 if self.resets_connections {
                     self.core.handle_disconnect(self.now, connection, "reset".to_owned());
@@ -294,7 +312,7 @@ impl Fixture {
         let mut rest = &output[..];
         while let Some(payload) = take_frame(&mut rest, usize::MAX).unwrap() {
             match self.peers[&connection] {
-                Peer::Relay(_) => panic!("the fixture has no relay"),
+                Peer::Relay(_) => {}
                 Peer::Executor { .. } if self.is_silent(connection) => {}
                 ref peer if self.established.insert(connection) => {
                     let mut hello = Hello::decode(payload, CHAIN_ID).unwrap();
@@ -308,6 +326,7 @@ impl Fixture {
                         .chunks(1)
                         .for_each(|byte| self.core.handle_input(self.now, connection, byte));
                 }
+                Peer::Archive(_) => {}
                 Peer::Executor { .. } if self.drops_requests => {}
                 Peer::Executor { .. } => {
                     self.executor = Some(connection);
@@ -315,6 +334,7 @@ impl Fixture {
                     self.executor_input.extend(payload);
                 }
                 Peer::Ledger(node) => {
+                    let node = *self.reached_nodes.get(&connection).unwrap_or(&node);
                     self.requests.extend(
                         decode_messages(payload)
                             .map(|request| (connection, node, request.unwrap())),
@@ -331,7 +351,18 @@ impl Fixture {
         request: LedgerRequest,
     ) {
         let height = self.get_height();
+        let is_isolated = self.isolated_nodes.contains(&index);
         let response = match request {
+            LedgerRequest::PublicAddresses => {
+                LedgerResponse::PublicAddresses(self.public_addresses.clone())
+            }
+            LedgerRequest::Query { .. } | LedgerRequest::Watch { .. } if is_isolated => return,
+            LedgerRequest::Relay { id, .. } if is_isolated => {
+                LedgerResponse::Refused { id, error: Error::NotLeader { leader: None } }
+            }
+            LedgerRequest::Submit { id, .. } if index != 0 && !self.balanced_nodes.is_empty() => {
+                LedgerResponse::Refused { id, error: Error::NotLeader { leader: Some(0) } }
+            }
             LedgerRequest::Status { id } => {
                 let role = if index == 0 { NodeRole::Leader } else { NodeRole::Follower };
                 let (name, state_hash) = (String::new(), StateHash([0; 16]));
@@ -339,9 +370,9 @@ impl Fixture {
                     name,
                     index,
                     role,
-                    leader: Some(0),
+                    leader: (!is_isolated).then_some(0),
                     term: 1,
-                    height,
+                    height: if is_isolated { Height(1) } else { height },
                     state_hash,
                     agreement: leasehold_protocol::Agreement::Agreed,
                     divergence_count: 0,
@@ -390,6 +421,7 @@ impl Fixture {
             is_cordoned: false,
             region: None,
             zone: None,
+            public_address: self.public_address.clone(),
             utilization_percent: 0,
             versions: Default::default(),
         };

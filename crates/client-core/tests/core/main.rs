@@ -1,5 +1,6 @@
 //! Message orders that real processes rarely produce, scripted against the core.
 
+mod balancer;
 mod calls;
 mod changes;
 mod delegate_batches;

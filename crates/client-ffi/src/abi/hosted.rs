@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leasehold_client::Host;
 use leasehold_client::protocol::Time;
-use leasehold_client_core::{Action, ConnectionId, CoreConfig, Peer};
+use leasehold_client_core::{Action, AddressScope, ConnectionId, CoreConfig, Peer};
 use rustc_hash::FxHashMap;
 
 use super::boundary::publish_value;
@@ -37,7 +37,9 @@ impl Connections {
                 self.ids.insert(connection, self.last_id);
                 let peer = match peer {
                     Peer::Ledger(node) => node.to_value(),
-                    Peer::Executor { address, .. } | Peer::Relay(address) => address.to_value(),
+                    Peer::Executor { address, .. }
+                    | Peer::Relay(address)
+                    | Peer::Archive(address) => address.to_value(),
                 };
                 Event::with_value(EventKind::Connect, self.last_id, peer)
             }
@@ -82,7 +84,8 @@ fn to_time(now_ms: f64) -> Time {
 /// Creates a client that does no I/O. `now_ms` is a reading of a monotonic clock. It takes ownership
 /// of `options`, a map with `chain_id`, `node_count`, a `seed` of 32 random bytes, and optionally
 /// `key`, `token`, `timeout_ms`, the `archive_count` of further nodes, and the addresses of `relays`.
-/// Returns null after an error.
+/// With `has_proxy`, each connection to one of the `node_count` nodes may reach any, and an address may
+/// be a path under the proxy's URL. Returns null after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_hosted_client(
     options: Option<Box<Value>>,
@@ -101,6 +104,9 @@ pub extern "C" fn leasehold_create_hosted_client(
         let host = Host::new(config, to_time(now_ms))?;
         let relays = options.take_or("relays", Vec::new())?;
         host.update_core(|core, _| core.set_relays(relays))?;
+        if options.take_or("has_proxy", false)? {
+            host.update_core(|core, _| core.set_address_scope(AddressScope::Proxy));
+        }
         let client = host.create_client();
         let (connections, ids) = Default::default();
         let connections = Connections { host, last_id: 0, connections, ids };

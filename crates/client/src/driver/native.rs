@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock, Weak};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use leasehold_client_core::{Action, ConnectionId, Core, CoreConfig, Peer};
+use leasehold_client_core::{Action, AddressScope, ConnectionId, Core, CoreConfig, Peer};
 use leasehold_net::Connector;
 use leasehold_protocol::Time;
 use rand::TryRngCore;
@@ -80,6 +80,9 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
         Driver::new(config, Platform::Native(sockets), read_clock())
     });
     driver.update_core(|core, _| core.set_relays(profile.relays.clone()))?;
+    if profile.url.is_some() {
+        driver.update_core(|core, _| core.set_address_scope(AddressScope::Proxy));
+    }
     runtime.spawn(run_timer(Arc::downgrade(&driver)));
     Ok(driver)
 }
@@ -132,7 +135,9 @@ impl Sockets {
     fn start_task(&mut self, id: ConnectionId, peer: Peer) {
         let address = match peer {
             Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
-            Peer::Executor { address, .. } | Peer::Relay(address) => address,
+            Peer::Executor { address, .. } | Peer::Relay(address) | Peer::Archive(address) => {
+                address
+            }
         };
         let final_output = FinalOutput::default();
         let (driver, connector) = (self.driver.clone(), self.connector.clone());

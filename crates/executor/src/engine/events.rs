@@ -179,6 +179,7 @@ impl Engine {
             LedgerResponse::Answer { .. }
             | LedgerResponse::WatchPart { .. }
             | LedgerResponse::BackupChunk { .. }
+            | LedgerResponse::PublicAddresses(_)
             | LedgerResponse::Operated { .. } => {}
         }
         if is_feed_behind {

@@ -78,6 +78,7 @@ pub struct EngineConfig {
     pub address: String,
     pub region: Option<String>,
     pub zone: Option<String>,
+    pub public_address: Option<String>,
     /// The most delegations that the ledger places here.
     pub capacity: u32,
     /// The limit on the sum of all value lengths, for placement and for growth.

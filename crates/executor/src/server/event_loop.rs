@@ -124,7 +124,8 @@ impl EventLoop {
             listener,
             is_listener_readable: false,
             tls,
-            limiter: ConnectionLimiter::new(config.limits.fit_open_file_limit(1)),
+            limiter: ConnectionLimiter::new(config.limits.fit_open_file_limit(1))
+                .with_trusted_proxies(&config.trusted_proxies),
             clients: Slab::new(),
             permit_clients: FxHashMap::default(),
             connection_clients: Vec::new(),
@@ -294,7 +295,8 @@ impl EventLoop {
                 .and_then(|()| {
                     self.poll.registry().register(&mut socket, Token(entry.key()), interest)
                 })
-                .and_then(|()| Codec::for_server(self.tls.as_ref()));
+                .and_then(|()| Codec::for_server(self.tls.as_ref()))
+                .map(|codec| codec.with_permit(&permit));
             match codec {
                 Ok(codec) => {
                     self.permit_clients.insert(permit.get_id(), entry.key());

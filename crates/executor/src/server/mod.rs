@@ -95,6 +95,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let engine = Engine::new(EngineConfig {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
+        public_address: config.get_public_address(),
         region: config.region.clone(),
         zone: config.zone.clone(),
         capacity: config.capacity,

@@ -472,7 +472,8 @@ impl Fixture {
             }
             LedgerRequest::Watch { .. }
             | LedgerRequest::Operate { .. }
-            | LedgerRequest::Versions { .. } => {
+            | LedgerRequest::Versions { .. }
+            | LedgerRequest::PublicAddresses => {
                 panic!("an executor does not send this request")
             }
         };
@@ -629,6 +630,7 @@ pub fn create_config(number: usize, seed: u64) -> EngineConfig {
         predecessor: None,
         region: None,
         zone: None,
+        public_address: None,
         versions: Default::default(),
     }
 }

@@ -115,6 +115,11 @@ impl Session {
                 let response = LedgerResponse::Answer { id, height: view.get_height(), answer };
                 (id, view.check_recovered().map(|()| self.responses.push_back(response)))
             }
+            // A driver that has any answers by itself.
+            LedgerRequest::PublicAddresses => {
+                let response = LedgerResponse::PublicAddresses(Default::default());
+                return self.responses.push_back(response);
+            }
             LedgerRequest::Cancel { id } => return self.streams.cancel(id, &mut self.commands),
             LedgerRequest::Demand(demand) => {
                 let (connection, lease) = (self.connection, self.streams.get_lease());

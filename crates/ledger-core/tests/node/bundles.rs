@@ -17,6 +17,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             predecessor: None,
             region: None,
             zone: None,
+            public_address: None,
             utilization_percent: 0,
             versions: Default::default(),
             first_lease: None,

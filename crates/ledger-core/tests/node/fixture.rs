@@ -239,6 +239,7 @@ impl Node {
                 predecessor: None,
                 region: None,
                 zone: None,
+                public_address: None,
                 utilization_percent: 0,
                 versions: Default::default(),
                 first_lease: None,
@@ -317,6 +318,7 @@ impl Node {
             LedgerResponse::GrantParts { .. } => "grant_parts",
             LedgerResponse::WriteCredit(_) => "credit",
             LedgerResponse::ReportedUnreachable(_) => "reported_unreachable",
+            LedgerResponse::PublicAddresses(_) => "public_addresses",
             LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
         };
         self.take_responses(connection).into_iter().map(get_kind).collect()

@@ -154,6 +154,8 @@ impl PendingBlock {
             is_cordoned: self.state.maps.executors.is_cordoned(executor),
             region: region.map(str::to_owned),
             zone: registration.zone.clone().filter(|_| self.state.get_rules().records_zones),
+            public_address: (registration.public_address.clone())
+                .filter(|_| self.state.get_rules().records_public_addresses),
             utilization_percent,
             versions: registration.versions,
         };

@@ -102,6 +102,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         predecessor: None,
         region: None,
         zone: None,
+        public_address: None,
         utilization_percent: 0,
         versions: Default::default(),
         first_lease: None,

@@ -122,6 +122,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 predecessor: None,
                 region: None,
                 zone: None,
+                public_address: None,
                 utilization_percent: 0,
                 versions: Default::default(),
                 first_lease: None,

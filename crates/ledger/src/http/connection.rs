@@ -21,6 +21,7 @@ pub(super) async fn serve_connection(
 ) {
     stream.set_write_timeout(WRITE_TIMEOUT);
     let meter = InputMeter::default();
+    let proxied = stream.get_proxied_connection();
     let stream = LimitedStream { stream, meter: meter.clone(), large_inputs };
     let result = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -28,7 +29,7 @@ pub(super) async fn serve_connection(
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|request| service.serve_request(&meter, request)),
+            service_fn(|request| service.serve_request(&meter, proxied.as_ref(), request)),
         )
         .with_upgrades()
         .await;

@@ -123,6 +123,11 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(metrics::get_metrics))
         .route("/v1/socket", get(socket::open_socket))
         .split_for_parts();
+    let api = match server.node.get_config().is_archive() {
+        // For a proxy that routes by prefix, and does not remove it.
+        true => api.route("/archives/{name}/v1/socket", get(socket::open_socket)),
+        false => api,
+    };
     let specification = Bytes::from(specification::encode_specification(specification));
     api.merge(dashboard::create_router())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))

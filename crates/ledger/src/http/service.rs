@@ -12,6 +12,7 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, X_CONTENT_TYP
 use axum::http::{HeaderValue, Method};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
+use leasehold_net::ProxiedConnection;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{Any, CorsLayer};
 
@@ -43,10 +44,11 @@ impl Service {
     pub async fn serve_request(
         &self,
         meter: &InputMeter,
+        proxied: Option<&ProxiedConnection>,
         request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
         let route = |request| async move {
-            Ok::<_, Infallible>(self.route_request(meter, request).await.into_response())
+            Ok::<_, Infallible>(self.route_request(meter, proxied, request).await.into_response())
         };
         let mut response = self.cors.layer(service_fn(route)).oneshot(request).await?;
         // Keeps a browser from treating a response that quotes a key as HTML.
@@ -55,11 +57,17 @@ impl Service {
         Ok(response)
     }
 
-    async fn route_request(&self, meter: &InputMeter, request: Request<Incoming>) -> ApiResult {
+    async fn route_request(
+        &self,
+        meter: &InputMeter,
+        proxied: Option<&ProxiedConnection>,
+        request: Request<Incoming>,
+    ) -> ApiResult {
         let (mut head, body) = request.into_parts();
         let body = receive_body(body).await;
         let _permit = meter.finish_input();
         let body = body?;
+        proxied.map(|connection| connection.assign_client(&head.headers)).transpose()?;
         check_chain_id(&self.server, &mut head.uri)?;
         if head.method == Method::GET && head.uri.path() == RECORDS_PATH {
             return get_records(Caller::new(&self.server, &head.headers), head.uri).await;

@@ -10,6 +10,7 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use leasehold_net::websocket::{
     Decoded, MAX_PIECE_BYTES, MessageDecoder, append_close_frame, append_message_header,
+    to_upgrade_error,
 };
 use leasehold_net::{FRAME_TIMEOUT, compute_frame_extension};
 use leasehold_protocol::Error;
@@ -32,8 +33,7 @@ pub(super) async fn open_socket(
     Extension(meter): Extension<InputMeter>,
     request: Request,
 ) -> ApiResult {
-    let response = create_response_with_body(&request, Body::empty)
-        .map_err(|error| Error::Malformed(error.to_string()))?;
+    let response = create_response_with_body(&request, Body::empty).map_err(to_upgrade_error)?;
     let permit = server.admit_stream()?;
     spawn_movable(async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {

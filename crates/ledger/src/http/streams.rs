@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -34,8 +35,15 @@ use crate::runtimes::move_task;
 
 const OUTCOMES_PER_READ: u32 = 256;
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
-const STREAM_HEADERS: [(HeaderName, &str); 2] =
-    [(CONTENT_TYPE, EVENT_STREAM_TYPE), (CACHE_CONTROL, "no-store")];
+const STREAM_HEADERS: [(HeaderName, &str); 3] = [
+    (CONTENT_TYPE, EVENT_STREAM_TYPE),
+    (CACHE_CONTROL, "no-store"),
+    // nginx would otherwise hold the events until they fill a buffer.
+    (HeaderName::from_static("x-accel-buffering"), "no"),
+];
+/// A stream without events, as in an outage, sends a comment this often. Proxies end a silent
+/// response after 30 s or more.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Random, so that the clients of a restarted node do not all return at once.
 const RECONNECT_MS: Range<u32> = 500..1500;
 
@@ -207,7 +215,10 @@ pub(super) async fn respond_with_events(
     let start = [Some(format!("id: {start_id}\n\n").into()), first_event];
     let rest = stream::unfold(Some((events, permit)), async |state| {
         let (mut events, permit) = state?;
-        Some(match events.next().await? {
+        let Ok(event) = tokio::time::timeout(KEEPALIVE_INTERVAL, events.next()).await else {
+            return Some((Bytes::from_static(b":\n\n"), Some((events, permit))));
+        };
+        Some(match event? {
             Ok(event) => (event, Some((events, permit))),
             Err(ApiError { detail, .. }) => {
                 let mut event = Vec::new();

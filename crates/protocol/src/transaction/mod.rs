@@ -214,6 +214,8 @@ pub struct Registration {
     pub first_lease: Option<LeaseId>,
     /// The lease serves only recoveries, and receives no other delegation.
     pub is_draining: bool,
+    /// As in `LeaseInfo`.
+    pub public_address: Option<String>,
 }
 
 crate::define_layout!(Registration {
@@ -224,6 +226,7 @@ crate::define_layout!(Registration {
         zone,
         first_lease,
         is_draining,
+        public_address,
     ],
 });
 

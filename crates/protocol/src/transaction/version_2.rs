@@ -177,6 +177,7 @@ impl From<Body> for super::Body {
                     predecessor,
                     region: None,
                     zone: None,
+                    public_address: None,
                     utilization_percent: 0,
                     versions: Default::default(),
                     first_lease: None,

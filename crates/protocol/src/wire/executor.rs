@@ -340,6 +340,7 @@ pub struct StandbyAddress {
     pub lease: LeaseId,
     pub executor: String,
     pub address: String,
+    pub public_address: Option<String>,
     /// Only a client that has opened a member of the group in this term knows it.
     pub report_key: u64,
 }

@@ -116,6 +116,8 @@ pub enum LedgerRequest {
     Versions {
         id: RequestId,
     },
+    /// Answered with `PublicAddresses`, from the node's configuration.
+    PublicAddresses,
 }
 
 /// Identifies the encoding of a transaction that travels in parts.
@@ -231,4 +233,13 @@ pub enum LedgerResponse {
         /// The part was ignored, because the node lacks earlier bytes.
         has_gap: bool,
     },
+    PublicAddresses(PublicAddresses),
+}
+
+/// Where a client with one URL reaches the other servers. Each address is a `host:port`, a URL, or a
+/// path under that one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicAddresses {
+    pub archives: Vec<String>,
+    pub relays: Vec<String>,
 }

@@ -10,7 +10,7 @@ mod rights;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_client_core::{CallResult, Core, CoreConfig, Credential, HandleId};
+use leasehold_client_core::{AddressScope, CallResult, Core, CoreConfig, Credential, HandleId};
 use leasehold_protocol::wire::{RelayResponse, RelayStatus, RequestId, encode_value};
 use leasehold_protocol::{ChainId, DelegationNumber, Error, Query, Time, VersionRange};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -110,7 +110,8 @@ impl Hub {
         };
         let (rights, renewals, origins, spectators, queries, lineages, changed) =
             Default::default();
-        let (core, commands) = (Core::new(core_config, now), vec![Vec::new(); shard_count]);
+        let (mut core, commands) = (Core::new(core_config, now), vec![Vec::new(); shard_count]);
+        core.set_address_scope(AddressScope::Peer);
         Self {
             name,
             max_spectators,

@@ -83,7 +83,8 @@ async fn serve_spectators(config: RelayConfig) -> io::Result<()> {
     let (samples, sample_receiver) = watch::channel(Sample::from_hub(&hub, read_clock()));
     let listener = TcpListener::from_std(bind_socket(config.listen, tls.is_some())?)?;
     let http_listener = Listener::bind(config.http_listen, tls, HTTP_LIMITS)?;
-    tokio::spawn(accept_connections(listener, limits, workers.clone()));
+    let limiter = ConnectionLimiter::new(limits).with_trusted_proxies(&config.trusted_proxies);
+    tokio::spawn(accept_connections(listener, limiter, workers.clone()));
     tokio::spawn(http::serve_http(http_listener, sample_receiver, chain_id));
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -135,8 +136,11 @@ async fn run_hub(
     }
 }
 
-async fn accept_connections(listener: TcpListener, limits: ListenerLimits, workers: Arc<[Worker]>) {
-    let limiter = ConnectionLimiter::new(limits);
+async fn accept_connections(
+    listener: TcpListener,
+    limiter: ConnectionLimiter,
+    workers: Arc<[Worker]>,
+) {
     loop {
         let accepted = listener.accept().await;
         let (socket, address) =

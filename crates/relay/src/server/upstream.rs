@@ -51,6 +51,7 @@ impl Upstream {
             }
             Peer::Executor { address, .. } => (address, NodeIdentity::Executor),
             Peer::Relay(address) => (address, NodeIdentity::Relay),
+            Peer::Archive(_) => unreachable!("only a client behind a proxy discovers archives"),
         };
         let (connector, inputs) = (self.connector.clone(), self.inputs.clone());
         let (sender, outputs) = mpsc::unbounded_channel();

@@ -158,7 +158,8 @@ impl EventLoop {
         socket: std::net::TcpStream,
         permit: ConnectionPermit,
     ) -> io::Result<()> {
-        let (serial, codec) = (permit.get_id(), Codec::for_server(self.tls.as_ref())?);
+        let (serial, codec) =
+            (permit.get_id(), Codec::for_server(self.tls.as_ref())?.with_permit(&permit));
         let socket = Socket::new(TcpStream::from_std(socket), codec, permit)?;
         let slot = self.shard.add_connection(read_clock(), serial, socket);
         let stream = &mut self.shard.get_transport(slot).expect("it has just been added").stream;

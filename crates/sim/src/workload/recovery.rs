@@ -37,6 +37,9 @@ impl Workload {
     }
 
     fn probe_ledger_node(&mut self, context: &mut Context, now: Time) {
+        if context.cluster.uses_balancer(self.process) {
+            return;
+        }
         let nodes = context.cluster.ledger_nodes.clone();
         let nodes = nodes.filter(|node| !context.serving_nodes.contains(node));
         let Some(node) = nodes.choose(&mut context.rng) else { return };

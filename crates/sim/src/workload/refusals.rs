@@ -125,6 +125,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             predecessor: Some(lease),
             region: None,
             zone: None,
+            public_address: None,
             utilization_percent: 0,
             versions: Default::default(),
             first_lease: None,

@@ -109,6 +109,7 @@ impl Registration {
                 predecessor: self.config.predecessor,
                 region: self.config.region.clone(),
                 zone: self.config.zone.clone(),
+                public_address: self.config.public_address.clone(),
                 utilization_percent,
                 versions: self.config.versions,
                 first_lease: self.first_lease,

@@ -335,6 +335,7 @@ impl Group {
             lease: receiver.id,
             executor: receiver.executor.clone(),
             address: receiver.address.clone(),
+            public_address: receiver.public_address.clone(),
             report_key: context.derive_report_key(info.id, info.term),
         });
         let previous =

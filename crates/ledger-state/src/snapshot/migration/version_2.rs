@@ -190,6 +190,7 @@ impl From<LeaseInfo> for protocol::LeaseInfo {
             is_cordoned: old.is_cordoned,
             region: None,
             zone: None,
+            public_address: None,
             utilization_percent: 0,
             versions: Default::default(),
         }
