@@ -40,6 +40,9 @@ pub struct BenchArguments {
     /// Give no other thread a dedicated core. Use it on a machine that has other load.
     #[arg(long, conflicts_with = "profile", help_heading = "Local cluster")]
     share_cores: bool,
+    /// Upgrade each node to this program in the measured window, and finalize the upgrade.
+    #[arg(long, value_name = "FILE", conflicts_with = "profile", help_heading = "Local cluster")]
+    upgrade_to: Option<PathBuf>,
 
     /// Run against the cluster of this profile instead of starting one.
     #[arg(long, value_name = "FILE", help_heading = "Existing cluster")]
@@ -100,6 +103,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<()> {
     let Some(profile) = arguments.profile else {
         let cluster = LocalCluster {
             binary: std::env::current_exe()?,
+            next_binary: arguments.upgrade_to,
             directory: arguments.dir,
             use_tls: arguments.tls,
             executor_cores: arguments.executor_cores,

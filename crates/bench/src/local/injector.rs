@@ -14,6 +14,7 @@ use leasehold_protocol::{LeaseInfo, parse_address_host};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::upgrade::Upgrade;
 use crate::clock::{SECOND, to_nanos};
 use crate::report::Fault;
 use crate::run::{PendingWork, Run, lock};
@@ -34,7 +35,12 @@ struct Injector<'a> {
 }
 
 /// Returns when every fault has been undone and every voter serves again.
-pub fn inject_faults(run: &Run, cluster: &Cluster, pending_work: PendingWork) {
+pub fn inject_faults(
+    run: &Run,
+    cluster: &Cluster,
+    upgrade: Option<&Upgrade>,
+    pending_work: PendingWork,
+) {
     let injector =
         &Injector { run, cluster, faulted_nodes: Mutex::default(), leases: Mutex::default() };
     let sequences = run.plan.scenario.list_fault_sequences();
@@ -47,6 +53,7 @@ pub fn inject_faults(run: &Run, cluster: &Cluster, pending_work: PendingWork) {
         let threads: Vec<_> = (0..)
             .zip(&sequences)
             .map(|(index, events)| scope.spawn(move || injector.inject_sequence(index, events)))
+            .chain(upgrade.map(|upgrade| scope.spawn(move || injector.run_upgrade(upgrade))))
             .collect();
         let mut poll_at = run.plan.timeline.window.start.saturating_sub(SECOND);
         while !threads.iter().all(|thread| thread.is_finished()) && run.sleep_until(poll_at) {
@@ -98,9 +105,27 @@ impl Injector<'_> {
         }
     }
 
+    fn run_upgrade(&self, upgrade: &Upgrade) {
+        let restart_node = |node| self.apply_fault(Action::Drain, None, vec![node], 0.0);
+        if let Err(error) = upgrade.upgrade_cluster(self.run, self.cluster, restart_node) {
+            lock(&self.run.partial).invalidate(format!("the upgrade is incomplete: {error:#}"));
+        }
+    }
+
     fn inject_fault(&self, event: &ScenarioEvent, random: &mut impl Rng) -> Result<()> {
         let target = event.target.context("it has no target")?;
         let nodes = self.claim_nodes(target, event.count as usize, random)?;
+        self.apply_fault(event.action, Some(target), nodes, event.duration_s)
+    }
+
+    /// Returns once the nodes have recovered.
+    fn apply_fault(
+        &self,
+        action: Action,
+        target: Option<Target>,
+        nodes: Vec<NodeId>,
+        duration_s: f64,
+    ) -> Result<()> {
         let list_names = |kind: Vec<NodeId>| -> Vec<_> {
             nodes.iter().filter(|node| kind.contains(node)).map(NodeId::to_string).collect()
         };
@@ -108,8 +133,7 @@ impl Injector<'_> {
         let executors = list_names(self.cluster.list_executors().collect());
         let archives = list_names(self.cluster.list_archives().collect());
         let relays = list_names(self.cluster.list_relays().collect());
-        let (action, is_outage, start) =
-            (event.action, target == Target::LedgerAll, self.run.clock.read());
+        let (is_outage, start) = (target == Some(Target::LedgerAll), self.run.clock.read());
         let index = {
             let mut faults = lock(&self.run.faults);
             let (end, recovered_at) = (Nanos::MAX, Nanos::MAX);
@@ -127,7 +151,7 @@ impl Injector<'_> {
             faults.len() - 1
         };
         let partitions = self.begin_fault(action, target, &nodes).and_then(|partitions| {
-            self.run.sleep_until(start + to_nanos(event.duration_s));
+            self.run.sleep_until(start + to_nanos(duration_s));
             let mut draining =
                 nodes.iter().filter(|_| action == Action::Drain && !self.run.is_over());
             draining.try_for_each(|&node| self.cluster.wait_for_exit(node, EXIT_TIMEOUT))?;
@@ -233,13 +257,13 @@ impl Injector<'_> {
     fn begin_fault(
         &self,
         action: Action,
-        target: Target,
+        target: Option<Target>,
         nodes: &[NodeId],
     ) -> Result<Vec<Partition>> {
         let (cluster, mut nodes_iter) = (self.cluster, nodes.iter().copied());
         let mut voters = iterate_ledgers(nodes);
         // The links inside a zone stay up.
-        let sides = nodes.chunks(if target == Target::Zone { nodes.len().max(1) } else { 1 });
+        let sides = nodes.chunks(if target == Some(Target::Zone) { nodes.len().max(1) } else { 1 });
         match action {
             Action::Kill => cluster.kill_nodes(nodes)?,
             Action::Wipe => {

@@ -2,6 +2,7 @@
 
 mod dedicated_cores;
 mod injector;
+mod upgrade;
 mod usage;
 
 use std::fs::File;
@@ -17,6 +18,7 @@ use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Permission, SigningKey};
 
 use self::dedicated_cores::{CoreAssignment, MIN_GENERATOR_COUNT, Thread};
+use self::upgrade::Upgrade;
 use crate::clock::{Clock, SECOND};
 use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
@@ -33,6 +35,8 @@ const LOG_LINE_COUNT: usize = 5;
 pub struct LocalCluster {
     /// The `leasehold` program.
     pub binary: PathBuf,
+    /// The release to which the cluster is upgraded during the run.
+    pub next_binary: Option<PathBuf>,
     /// Is kept after the run. The default is a temporary directory.
     pub directory: Option<PathBuf>,
     pub use_tls: bool,
@@ -52,6 +56,10 @@ pub fn run_on_local_cluster(
         machine_count == 1,
         "machine_count is {machine_count}: start the machines, and run each shard with --profile"
     );
+    ensure!(
+        local.next_binary.is_none() || !scenario.has_faults(),
+        "--upgrade-to needs a scenario without faults"
+    );
     reserve_cores(&local.executor_cores).context("cannot reserve the executors' cores")?;
     let core_count = thread::available_parallelism()?.get() as u32;
     // Each shard adds packets for every node, and the cluster needs most of a large machine.
@@ -66,9 +74,12 @@ pub fn run_on_local_cluster(
     if options.shows_progress {
         eprintln!("starting the cluster in {}", directory.display());
     }
+    let create_upgrade = |next_binary| Upgrade::create(directory, &local.binary, next_binary);
+    let upgrade = local.next_binary.as_deref().map(create_upgrade).transpose()?;
+    let binary = upgrade.as_ref().map_or(&local.binary, |upgrade| &upgrade.installed_binary);
     let cluster = thread::scope(|scope| {
         scope.spawn(|| prefault_memory(&plan, plan.shard_count));
-        start_cluster(&plan, local, directory)
+        start_cluster(&plan, local, binary, directory)
     })?;
     let load_key =
         |name: String| cluster.get_principal_profile(&name)?.load_key()?.context("no key");
@@ -81,7 +92,7 @@ pub fn run_on_local_cluster(
         announces_faults: true,
     };
     let run = Run::new(plan, environment, Clock::start_soon(), options)?;
-    let result = execute_run(&run, &cluster, local, options);
+    let result = execute_run(&run, &cluster, local, upgrade.as_ref(), options);
     let (mut partial, exits) = (run.take_partial(), cluster.list_unexpected_exits());
     if let Err(error) = result {
         if exits.is_empty() {
@@ -100,6 +111,7 @@ fn execute_run(
     run: &Run,
     cluster: &Cluster,
     local: &LocalCluster,
+    upgrade: Option<&Upgrade>,
     options: &RunOptions,
 ) -> Result<()> {
     let unpinned_executors: Vec<_> =
@@ -115,7 +127,7 @@ fn execute_run(
     let pending_work = run.add_pending_work();
     thread::scope(|scope| {
         let injector = run.spawn_thread(scope, "injector".into(), move || {
-            injector::inject_faults(run, cluster, pending_work);
+            injector::inject_faults(run, cluster, upgrade, pending_work);
             run.is_injecting.store(false, Ordering::SeqCst);
             Ok(())
         });
@@ -162,7 +174,12 @@ fn monitor_exits(run: &Run, cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<Cluster> {
+fn start_cluster(
+    plan: &Plan,
+    local: &LocalCluster,
+    binary: &Path,
+    directory: &Path,
+) -> Result<Cluster> {
     let import = directory.join("records.import");
     write_import(plan, directory, &import)
         .with_context(|| format!("cannot write {}", import.display()))?;
@@ -188,7 +205,7 @@ fn start_cluster(plan: &Plan, local: &LocalCluster, directory: &Path) -> Result<
         ready_timeout: START_TIMEOUT,
         proxies: select_proxies(plan),
         use_socket_filters: needs_socket_filters(plan),
-        ..ClusterOptions::new(&local.binary, directory)
+        ..ClusterOptions::new(binary, directory)
     })
 }
 
