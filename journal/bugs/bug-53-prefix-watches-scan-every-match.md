@@ -17,4 +17,5 @@ got `gap` (`watches/watch-fails-at-revert-storm`), and a single one got the bloc
 - **Cause.** The revert's watch block has the values of all million records in one message, and each watch builds its own. The SDK hears nothing meanwhile, so it moves the watch after 1.2 s, and the next node builds it too.
 - **Partial fix.** A block travels in [parts](../watch-encoding.md). Sharing one block among equal watches would at best have reached the 8.4 s of a single watch, and failed at twice the size.
 - **Tests.** `sends_a_large_block_in_parts_that_add_up_to_it`.
-- **Open.** At a load average near 100, the case passed once and then failed, with silences of 17 to 21 s. It has not run on an idle host.
+- **Open.** On 32 cores the case passed four runs at load averages of 28 to 102, with silences of 6 to 9 s, and failed one at 100 to 150 and one earlier near 100.
+- **Rejected.** Keeping the large block and encoding the later ones ahead. The consumer's own thread is the slow part, and one that reads nothing for 10 s loses its connection anyway.

@@ -1,4 +1,4 @@
-//! Receivers that only count frames, and the cost of a bare `send` to each of them.
+//! The receivers of a broadcast, and the cost of a bare `send` to each of them.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -13,6 +13,7 @@ use leasehold_protocol::wire::{append_frame, take_frame};
 use mio::{Events, Interest, Poll, Token};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const BUFFER_BYTES: usize = 1 << 16;
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(10);
 pub const TICK_COUNT: u32 = 100;
 /// For each receiving thread, and for each thread of the bare sender.
@@ -30,28 +31,58 @@ impl Totals {
     }
 }
 
-/// Starts threads that read `sockets` until those have ended.
-pub fn start_receivers(
-    mut sockets: Vec<TcpStream>,
-) -> (Arc<Totals>, Vec<thread::JoinHandle<Result<()>>>) {
-    let (totals, mut threads) = (Arc::<Totals>::default(), Vec::new());
-    while !sockets.is_empty() {
-        let share = sockets.split_off(sockets.len().saturating_sub(CONNECTIONS_PER_THREAD));
-        let totals = totals.clone();
-        threads.push(thread::spawn(move || count_frames(share, &totals)));
+/// Threads that read sockets until one of each thread's has ended.
+pub struct Receivers(Vec<thread::JoinHandle<Result<()>>>);
+
+impl Receivers {
+    /// Each socket gets its own clone of `handle_bytes`.
+    pub fn start(
+        mut sockets: Vec<TcpStream>,
+        handle_bytes: impl FnMut(&[u8]) -> Result<()> + Clone + Send + 'static,
+    ) -> Self {
+        let mut threads = Vec::new();
+        while !sockets.is_empty() {
+            let share = sockets.split_off(sockets.len().saturating_sub(CONNECTIONS_PER_THREAD));
+            let handle_bytes = handle_bytes.clone();
+            threads.push(thread::spawn(move || read_sockets(share, &handle_bytes)));
+        }
+        Self(threads)
     }
-    (totals, threads)
+
+    pub fn count_frames(sockets: Vec<TcpStream>) -> (Arc<Totals>, Self) {
+        let (totals, mut input) = (Arc::<Totals>::default(), Vec::new());
+        (
+            totals.clone(),
+            Self::start(sockets, move |bytes| {
+                input.extend_from_slice(bytes);
+                let mut rest = &input[..];
+                while take_frame(&mut rest, BUFFER_BYTES)?.is_some() {
+                    totals.frame_count.fetch_add(1, Ordering::Relaxed);
+                }
+                input.drain(..input.len() - rest.len());
+                totals.byte_count.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                Ok(())
+            }),
+        )
+    }
+
+    pub fn join_threads(self) -> Result<()> {
+        self.0.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    }
 }
 
-fn count_frames(sockets: Vec<TcpStream>, totals: &Totals) -> Result<()> {
+fn read_sockets(
+    sockets: Vec<TcpStream>,
+    handle_bytes: &(impl FnMut(&[u8]) -> Result<()> + Clone),
+) -> Result<()> {
     let (mut poll, mut events, mut buffer) =
-        (Poll::new()?, Events::with_capacity(1024), [0; 1 << 16]);
+        (Poll::new()?, Events::with_capacity(1024), [0; BUFFER_BYTES]);
     let mut connections = Vec::new();
     for socket in sockets {
         socket.set_nonblocking(true)?;
         let mut socket = mio::net::TcpStream::from_std(socket);
         poll.registry().register(&mut socket, Token(connections.len()), Interest::READABLE)?;
-        connections.push((socket, Vec::new()));
+        connections.push((socket, handle_bytes.clone()));
     }
     loop {
         // A receiver that waits in `poll` would charge its wake-up to the sender.
@@ -61,15 +92,9 @@ fn count_frames(sockets: Vec<TcpStream>, totals: &Totals) -> Result<()> {
             if event.is_read_closed() {
                 return Ok(());
             }
-            let (socket, input) = &mut connections[event.token().0];
+            let (socket, handle_bytes) = &mut connections[event.token().0];
             let length = socket.read(&mut buffer).unwrap_or(0);
-            input.extend_from_slice(&buffer[..length]);
-            let mut rest = &input[..];
-            while take_frame(&mut rest, buffer.len())?.is_some() {
-                totals.frame_count.fetch_add(1, Ordering::Relaxed);
-            }
-            input.drain(..input.len() - rest.len());
-            totals.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+            handle_bytes(&buffer[..length])?;
         }
     }
 }
@@ -95,7 +120,7 @@ pub fn measure_bare_sends(connection_count: usize, frame_bytes: usize) -> Result
     }
     senders.iter().try_for_each(|socket| socket.set_nodelay(true))?;
     append_frame(&mut frame, |output| output.resize(frame_bytes, 0));
-    let (_, receivers) = start_receivers(sockets);
+    let (_, receivers) = Receivers::count_frames(sockets);
     let time = thread::scope(|scope| {
         let send_ticks = |share: &[TcpStream]| {
             let start_time = read_thread_clock();
@@ -107,6 +132,6 @@ pub fn measure_bare_sends(connection_count: usize, frame_bytes: usize) -> Result
         threads.into_iter().map(|thread| thread.join().expect("it does not panic")).sum()
     });
     drop(senders);
-    receivers.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))?;
+    receivers.join_threads()?;
     time
 }

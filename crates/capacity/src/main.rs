@@ -2,6 +2,7 @@
 //! Valkey, and for a bare TCP server. `scripts/compare-capacity` builds and runs it.
 
 mod bare;
+mod broadcast;
 mod exhausting_programs;
 mod failover;
 mod fan_out;
@@ -81,6 +82,8 @@ enum Command {
     Feed(feed::FeedOptions),
     /// Compare the cost of a relay's delivery with that of a bare `send` instead.
     Relay(relay::RelayOptions),
+    /// Find the largest audience of one core of a relay, of NATS and of Colyseus instead.
+    Broadcast(broadcast::BroadcastOptions),
     /// Measure the cost of HTTP reads and of watchers on a ledger node instead.
     Reads(reads::ReadOptions),
     /// Run the bare server.
@@ -161,6 +164,11 @@ fn main() -> Result<()> {
         }
         Some(Command::Relay(options)) => {
             options.print_comparison(&arguments.probe.leasehold.canonicalize()?)
+        }
+        Some(Command::Broadcast(options)) => {
+            reserve_cores(&[arguments.probe.core])?;
+            options
+                .print_comparison(&arguments.probe.leasehold.canonicalize()?, arguments.probe.core)
         }
         Some(Command::Reads(options)) => {
             options.print_costs(&arguments.probe.leasehold.canonicalize()?)

@@ -22,7 +22,7 @@ use leasehold_protocol::{DelegationNumber, WatchFilter};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::runtime::Runtime;
 
-use crate::fan_out::{TICK_COUNT, measure_bare_sends, start_receivers};
+use crate::fan_out::{Receivers, TICK_COUNT, measure_bare_sends};
 use crate::workload::{RECORD_BYTES, RECORD_COUNT};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
@@ -148,6 +148,8 @@ impl ReadOptions {
     ) -> Result<()> {
         let address = get_http_address(follower.cluster, follower.node)?;
         let run_load = |address| runtime.block_on(self.run_http_load(address, &requests));
+        // The heap grows in the first run.
+        run_load(address)?;
         let (time, counts) = follower.measure_time(|| run_load(address));
         let (response_count, byte_count) = counts?;
         let body_bytes = byte_count / u64::from(response_count);
@@ -205,7 +207,7 @@ impl ReadOptions {
         };
         let sockets =
             numbers.iter().cycle().take(self.watchers).map(connect).collect::<Result<_, _>>()?;
-        let (totals, receivers) = start_receivers(sockets);
+        let (totals, receivers) = Receivers::count_frames(sockets);
         follower.pin_threads()?;
         thread::sleep(WATCH_WARM_UP);
         let start_counts = totals.read_counts();
@@ -218,7 +220,7 @@ impl ReadOptions {
             "{frame_count} of {expected_count} messages arrived"
         );
         follower.cluster.kill_node(follower.node)?;
-        receivers.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))?;
+        receivers.join_threads()?;
         follower.cluster.restart_node(follower.node)?;
         // The bare sender has both ends of its connections.
         let bare_count = self.watchers.div_ceil(2);

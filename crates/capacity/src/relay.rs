@@ -16,10 +16,10 @@ use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
 use leasehold_protocol::parse_token;
 use leasehold_protocol::wire::{Hello, ObserverStart, RelayRequest, append_frame, append_value};
 
-use crate::fan_out::{TICK_COUNT, measure_bare_sends, run_ticks, start_receivers};
+use crate::fan_out::{Receivers, TICK_COUNT, measure_bare_sends, run_ticks};
 
 /// What changes in a recorded tick of 50 units.
-const VALUE_BYTES: usize = 180;
+pub const VALUE_BYTES: usize = 180;
 
 #[derive(Args)]
 pub struct RelayOptions {
@@ -58,26 +58,9 @@ impl RelayOptions {
 
     /// Returns the time of the whole process, and the frames and bytes that arrived meanwhile.
     fn measure_relay(&self, cluster: &Cluster, game: &Delegation) -> Result<(Duration, [u64; 2])> {
-        let (relay, chain_id) = (NodeId::Relay(0), cluster.get_profile().chain_id);
-        let token = parse_token(game.issue_observer_token(Duration::from_secs(600))?.as_bytes())?;
-        let start = ObserverStart {
-            position: None,
-            min_delegation: game.get_number(),
-            is_subscribed: true,
-        };
-        let mut request = Vec::new();
-        append_frame(&mut request, |output| {
-            output.extend(Hello { chain_id, nonce: [0; 16] }.encode())
-        });
-        append_frame(&mut request, |output| {
-            append_value(output, &RelayRequest::Observe { token, start })
-        });
-        let connect = |_| {
-            let mut socket = TcpStream::connect(&cluster.get_node(relay).address)?;
-            socket.write_all(&request).map(|()| socket)
-        };
+        let relay = NodeId::Relay(0);
         let (totals, receivers) =
-            start_receivers((0..self.spectators).map(connect).collect::<Result<_, _>>()?);
+            Receivers::count_frames(connect_spectators(cluster, game, self.spectators)?);
         thread::sleep(Duration::from_secs(2));
         let (start_time, start_counts) = (cluster.get_usage(relay).cpu_time, totals.read_counts());
         run_ticks(|tick| {
@@ -89,8 +72,29 @@ impl RelayOptions {
         let expected_bytes = (self.spectators * TICK_COUNT as usize * VALUE_BYTES) as u64;
         ensure!(counts[1] >= expected_bytes, "{} of {expected_bytes} bytes arrived", counts[1]);
         cluster.kill_node(relay)?;
-        receivers.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))?;
+        receivers.join_threads()?;
         cluster.restart_node(relay)?;
         Ok((time, counts))
     }
+}
+
+pub fn connect_spectators(
+    cluster: &Cluster,
+    game: &Delegation,
+    count: usize,
+) -> Result<Vec<TcpStream>> {
+    let (relay, chain_id) = (NodeId::Relay(0), cluster.get_profile().chain_id);
+    let token = parse_token(game.issue_observer_token(Duration::from_secs(600))?.as_bytes())?;
+    let start =
+        ObserverStart { position: None, min_delegation: game.get_number(), is_subscribed: true };
+    let mut request = Vec::new();
+    append_frame(&mut request, |output| output.extend(Hello { chain_id, nonce: [0; 16] }.encode()));
+    append_frame(&mut request, |output| {
+        append_value(output, &RelayRequest::Observe { token, start })
+    });
+    let connect = |_| {
+        let mut socket = TcpStream::connect(&cluster.get_node(relay).address)?;
+        socket.write_all(&request).map(|()| socket)
+    };
+    Ok((0..count).map(connect).collect::<Result<_, _>>()?)
 }
