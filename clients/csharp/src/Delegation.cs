@@ -106,8 +106,9 @@ public sealed class Delegation : IDisposable
     public string IssueToken(int slot, TokenOptions options) => (string)driver.Call(Id, "issue_token", options.ToFields(slot))!;
 
     /// <summary>Signs a token with which a spectator reads and subscribes. It lasts an hour by default.</summary>
-    public string IssueObserverToken(TimeSpan? validity = null) =>
-        (string)driver.Call(Id, "issue_observer_token", new() { ["validity_ms"] = validity })!;
+    /// <remarks>With a delay, which needs <c>Record</c>, it sees only committed states that are that old, through a relay.</remarks>
+    public string IssueObserverToken(TimeSpan? validity = null, TimeSpan? delay = null) =>
+        (string)driver.Call(Id, "issue_observer_token", new() { ["validity_ms"] = validity, ["delay_ms"] = delay })!;
 
     /// <summary>Switches to a deployed program without unlocking a record. Completes when a checkpoint has its upgrade.</summary>
     public Task ReplaceProgramAsync(string hash, CancellationToken cancellation = default) =>

@@ -1,8 +1,19 @@
 /** The application's view of a delegation. */
 
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
-import { ADD_KEYS_OPTIONS, guardMethods, MESSAGE_OPTIONS, TOKEN_OPTIONS } from "./option-names.js";
-import type { AddKeysOptions, MessageOptions, TokenOptions } from "./options.js";
+import {
+  ADD_KEYS_OPTIONS,
+  guardMethods,
+  MESSAGE_OPTIONS,
+  OBSERVER_TOKEN_OPTIONS,
+  TOKEN_OPTIONS,
+} from "./option-names.js";
+import type {
+  AddKeysOptions,
+  MessageOptions,
+  ObserverTokenOptions,
+  TokenOptions,
+} from "./options.js";
 import { State, type StateFields } from "./records.js";
 import { toBytes, Transaction, type Value } from "./transaction.js";
 import type { Applied, Assignment, Committed } from "./types.js";
@@ -147,9 +158,10 @@ export class Delegation {
     return this.#callSync("issue_token", { ...options, slot }) as string;
   }
 
-  /** Signs a token with which `Client.join` reads and subscribes. It lasts an hour by default. */
-  issueObserverToken(validityMs?: number): string {
-    return this.#callSync("issue_observer_token", { validityMs }) as string;
+  /** Signs a token with which `Client.join` reads and subscribes. A number is `validityMs`. */
+  issueObserverToken(options: ObserverTokenOptions | number = {}): string {
+    const fields = typeof options === "number" ? { validityMs: options } : options;
+    return this.#callSync("issue_observer_token", { ...fields }) as string;
   }
 
   /**
@@ -189,6 +201,7 @@ export class Delegation {
 
 guardMethods(Delegation.prototype, {
   addKeys: [1, ADD_KEYS_OPTIONS],
+  issueObserverToken: [0, OBSERVER_TOKEN_OPTIONS, "number"],
   issueToken: [1, TOKEN_OPTIONS],
   sendMessage: [1, MESSAGE_OPTIONS],
 });

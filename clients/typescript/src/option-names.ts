@@ -9,6 +9,7 @@ import type {
   JoinOptions,
   LockOptions,
   MessageOptions,
+  ObserverTokenOptions,
   ProgramChange,
   RecordingOptions,
   TokenOptions,
@@ -82,6 +83,11 @@ export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
   weight: 0,
 };
 
+export const OBSERVER_TOKEN_OPTIONS: OptionNames<ObserverTokenOptions> = {
+  delayMs: 0,
+  validityMs: 0,
+};
+
 export const TOKEN_OPTIONS: OptionNames<TokenOptions> = {
   bytesPerSecond: 0,
   filterOnly: 0,
@@ -105,8 +111,8 @@ export function checkOptions<T extends object>(options: T, names: object, method
   return options;
 }
 
-/** The index of a method's parameter that takes options, and their names if they are limited. */
-type OptionParameter = readonly [index: number, names?: object];
+/** The index of a method's parameter that takes options, their names if limited, and its other type. */
+type OptionParameter = readonly [index: number, names?: object, otherType?: "number"];
 type Method = (...parameters: unknown[]) => unknown;
 
 function isPlainObject(value: unknown): value is object {
@@ -125,11 +131,11 @@ export function guardMethods<T extends object>(
     if (typeof value !== "function" || name === "constructor") continue;
     const method = value as Method;
     const isAsync = Object.prototype.toString.call(method) === "[object AsyncFunction]";
-    const [optionIndex, names] = optionParameters[name as keyof T] ?? [];
+    const [optionIndex, names, otherType] = optionParameters[name as keyof T] ?? [];
     const checkParameter = (parameter: unknown, index: number): void => {
       if (index !== optionIndex) {
         if (isPlainObject(parameter)) checkOptions(parameter, {}, name);
-      } else if (names && parameter !== undefined) {
+      } else if (names && parameter !== undefined && typeof parameter !== otherType) {
         if (typeof parameter !== "object" || parameter === null)
           throw createInvalidError(`the options of ${name} must be an object`);
         checkOptions(parameter, names, name);

@@ -188,3 +188,10 @@ export interface RecordingOptions {
   /** Begins with the last state that the reader may see. */
   fromLatest?: boolean;
 }
+
+export interface ObserverTokenOptions {
+  /** The holder sees only committed states that are this old, through a relay. It needs `record`. */
+  delayMs?: number;
+  /** An hour by default. */
+  validityMs?: number;
+}

@@ -46,3 +46,15 @@ test("a spectator uses only relays, and takes the other when one fails", async (
   await ended;
   assert.deepEqual(hosts, new Set(readRelays().map((relay) => relay.address)));
 });
+
+test("a delayed token needs a recorded match", async () => {
+  const game = await client.delegate("unrecorded", { keys: ["moves"] });
+  const expectRefusal = (options, message) =>
+    assert.throws(() => game.issueObserverToken(options), { code: "invalid", message });
+  expectRefusal({ delayMs: 1000 }, /record/);
+  expectRefusal({ delayMs: 2 ** 32 }, /49 days/);
+  expectRefusal({ delay: 1000 }, /"delay" is unknown/);
+  for (const delayMs of [-1, NaN, "2m"]) expectRefusal({ delayMs }, /delay/);
+  for (const options of [60_000, { validityMs: 60_000, delayMs: 0 }])
+    (await client.join(game.issueObserverToken(options))).close();
+});

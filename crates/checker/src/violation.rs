@@ -35,6 +35,8 @@ pub enum ViolationKind {
     WrongFeed,
     /// P9: the copy of a player, a spectator or a watcher differs from the model.
     WrongCopy,
+    /// P9: a spectator with a delayed token has seen a younger state, or a rollback.
+    EarlyCopy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -434,6 +434,10 @@ impl Core {
         self.handles.get(id).map_or(Ok(()), Handle::check_admission)
     }
 
+    pub fn is_recorded(&self, id: HandleId) -> bool {
+        self.handles.get(id).is_some_and(|handle| handle.is_recorded)
+    }
+
     pub fn is_replay_enabled(&self, id: HandleId) -> bool {
         self.handles.get(id).is_some_and(|handle| handle.options.replays)
     }

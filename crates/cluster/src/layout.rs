@@ -120,13 +120,7 @@ impl<'a> Layout<'a> {
         let role = LedgerKind::from_index(index).get_name_prefix();
         let node =
             NodeInfo { role, data_dir: Some(data_dir.clone()), ..self.describe_node(id, "ledger") };
-        let addresses =
-            self.route_to_ledgers(id, self.options.get_ledger_count(), Service::Client)?;
-        let indexes = self.options.list_ledgers().filter_map(NodeId::get_ledger_index);
-        let mut replicas: Vec<_> = (indexes.zip(addresses).skip(VOTER_COUNT))
-            .map(|(index, address)| ReplicaAddress { index: index as NodeIndex, address })
-            .collect();
-        let archives = replicas.split_off(self.options.replica_count);
+        let (replicas, archives) = self.route_to_replicas(id)?;
         let config = LedgerConfig {
             version: CONFIG_VERSION,
             name: node.name.clone(),
@@ -204,6 +198,7 @@ impl<'a> Layout<'a> {
             advertised_address: node.address.clone(),
             http_listen: self.get_address(id, Service::Http),
             voters: self.route_to_ledgers(id, VOTER_COUNT, Service::Client)?,
+            archives: self.route_to_replicas(id)?.1,
             max_connections: self.options.relay_capacity,
             max_connections_per_host: LIMITS.max_connections_per_host,
             trusted_proxies: Vec::new(),
@@ -263,6 +258,21 @@ impl<'a> Layout<'a> {
     fn get_url(&self, node: NodeId) -> String {
         let scheme = if self.options.use_tls { "https" } else { "http" };
         format!("{scheme}://{}", self.get_address(node, Service::Http))
+    }
+
+    /// Returns the read replicas and the archives.
+    fn route_to_replicas(
+        &self,
+        source: NodeId,
+    ) -> Result<(Vec<ReplicaAddress>, Vec<ReplicaAddress>)> {
+        let addresses =
+            self.route_to_ledgers(source, self.options.get_ledger_count(), Service::Client)?;
+        let indexes = self.options.list_ledgers().filter_map(NodeId::get_ledger_index);
+        let mut replicas: Vec<_> = (indexes.zip(addresses).skip(VOTER_COUNT))
+            .map(|(index, address)| ReplicaAddress { index: index as NodeIndex, address })
+            .collect();
+        let archives = replicas.split_off(self.options.replica_count);
+        Ok((replicas, archives))
     }
 
     fn route_to_ledgers(

@@ -11,7 +11,7 @@ use crate::checks::{
     check_address, check_listen_address, check_name, check_voters, resolve_tls_paths,
 };
 use crate::environment::expand_variables;
-use crate::{ConfigError, InvalidKey, load_versioned_toml};
+use crate::{ConfigError, InvalidKey, ReplicaAddress, load_versioned_toml};
 
 pub const DEFAULT_RELAY_CONNECTIONS: usize = 16_384;
 
@@ -28,6 +28,9 @@ pub struct RelayConfig {
     pub http_listen: SocketAddr,
     /// The client address of each voter, by index.
     pub voters: Vec<String>,
+    /// It serves delayed tokens from their recordings.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<ReplicaAddress>,
     /// Each spectator has one.
     #[serde(default = "get_default_connections")]
     pub max_connections: usize,
@@ -65,6 +68,9 @@ impl RelayConfig {
                 if limit == 0 {
                     return Err(InvalidKey::new(key, "expected at least 1"));
                 }
+            }
+            for (position, archive) in config.archives.iter().enumerate() {
+                check_address(&format!("archives[{position}].address"), &archive.address)?;
             }
             check_voters("voters", &config.voters)
         })

@@ -146,6 +146,7 @@ impl Generator<'_> {
             advertised_address: join_address(host, network.relay_port),
             http_listen: (network.listen, network.relay_http_port).into(),
             voters: self.list_voters(network.client_port),
+            archives: self.list_replicas(LedgerKind::Archive),
             max_connections: relay.max_connections.map_or(DEFAULT_RELAY_CONNECTIONS, Into::into),
             max_connections_per_host: ListenerLimits::default().max_connections_per_host,
             trusted_proxies: self.hosts.list_trusted_proxies(),

@@ -1,6 +1,7 @@
 //! What the hub and the shards tell each other. Each direction keeps its order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::wire::{ObserverStart, RelayResponse, encode_value};
@@ -17,20 +18,35 @@ pub struct SpectatorId {
     pub serial: u64,
 }
 
+/// The spectators that share one copy. Tokens with different delays share nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LineageKey {
+    pub origin: DelegationNumber,
+    pub delay: Duration,
+}
+
+impl LineageKey {
+    pub fn is_delayed(&self) -> bool {
+        !self.delay.is_zero()
+    }
+}
+
 /// An observer's token whose chain and signature are valid.
 #[derive(Debug)]
 pub struct ObserverToken {
     pub encoding: Bytes,
-    pub origin: DelegationNumber,
+    pub key: LineageKey,
     pub signer: PublicKey,
     pub valid_until_height: Height,
 }
 
 impl ObserverToken {
     pub fn verify(encoding: Bytes, chain_id: ChainId) -> Result<Self, Error> {
-        match Token::verify(&encoding, chain_id)? {
-            Token { access: Access::Observer { origin }, signer, valid_until_height, .. } => {
-                Ok(Self { encoding, origin, signer, valid_until_height })
+        let Token { access, signer, valid_until_height, .. } = Token::verify(&encoding, chain_id)?;
+        match access {
+            Access::Observer { origin } | Access::DelayedObserver { origin, .. } => {
+                let key = LineageKey { origin, delay: access.get_delay() };
+                Ok(Self { encoding, key, signer, valid_until_height })
             }
             _ => Err(Error::Unauthorized("a relay accepts only an observer's token".to_owned())),
         }
@@ -40,7 +56,7 @@ impl ObserverToken {
 /// The spectators that get the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Audience {
-    pub origin: DelegationNumber,
+    pub key: LineageKey,
     pub is_subscribed: bool,
 }
 

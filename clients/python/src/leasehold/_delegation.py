@@ -155,9 +155,16 @@ class Delegation:
         arguments = convert_options("issue_token", options, TokenOptions)
         return str(self._call_method_now("issue_token", slot=slot, rules=rules, **arguments))
 
-    def issue_observer_token(self, *, validity_s: float | None = None) -> str:
-        """Signs a token with which a spectator reads and subscribes. It lasts an hour by default."""
-        return str(self._call_method_now("issue_observer_token", validity_s=validity_s))
+    def issue_observer_token(
+        self, *, validity_s: float | None = None, delay_s: float | None = None
+    ) -> str:
+        """Signs a token with which a spectator reads and subscribes. It lasts an hour by default.
+
+        With `delay_s`, which needs `record`, it sees only committed states that are that old, through a relay.
+        """
+        return str(
+            self._call_method_now("issue_observer_token", validity_s=validity_s, delay_s=delay_s)
+        )
 
     async def renew_token(self, token: str) -> None:
         """Replaces the token of a joined handle without a reconnect. After an error it keeps its own."""

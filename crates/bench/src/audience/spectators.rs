@@ -4,13 +4,14 @@
 //! record, and their copies meet the model and the ticks' times only in the merged report.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use leasehold_checker::Nanos;
+use leasehold_checker::{Nanos, ViolationKind};
 use leasehold_client::{Client, Delegation, Error, Event, EventStream, Records, State};
 use leasehold_protocol::{Access, DelegationNumber, EndReason, Height, Token, format_token};
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,7 @@ struct Spectators<'a> {
     /// By rank, as of `height`.
     broadcasts: Vec<Option<Broadcast>>,
     height: Height,
+    delay: Nanos,
     statistics: Partial,
 }
 
@@ -102,6 +104,7 @@ pub async fn run_spectators(run: &Run, numbers_and_ranks: Vec<(u32, u32)>) -> Re
         joins: FuturesUnordered::new(),
         broadcasts: vec![None; ranks.len()],
         height: Height(0),
+        delay: to_nanos(plan.scenario.spectators.delay_s),
         statistics: Partial::default(),
     };
     let keys = Vec::from_iter(ranks.map(|rank| plan.format_broadcast_key(rank)));
@@ -122,7 +125,7 @@ pub async fn run_spectators(run: &Run, numbers_and_ranks: Vec<(u32, u32)>) -> Re
                 let count = all.clone().filter(|spectator| spectator.copy.is_some()).count();
                 let sample = (this.client.count_received_bytes(), count);
                 download.record_sample(&plan.timeline, now, sample, &mut this.statistics);
-                pending_work.take_if(|_| now >= plan.timeline.window.end + MIN_DRAIN_DURATION);
+                pending_work.take_if(|_| now >= plan.timeline.window.end + this.delay + MIN_DRAIN_DURATION);
                 if now >= plan.timeline.window.start && std::mem::take(&mut is_warming_up) {
                     for _ in all.filter(|spectator| !spectator.has_joined) {
                         this.statistics.add_failure("a spectator did not join within warmup_s");
@@ -174,7 +177,12 @@ impl Spectators<'_> {
                 continue;
             };
             spectator.broadcast = broadcast;
-            spectator.waiting_since.get_or_insert(self.run.clock.read());
+            // A new match has nothing to show until it is as old as the delay.
+            spectator.waiting_since.get_or_insert(self.run.clock.read() + self.delay);
+            let access = match NonZeroU32::new(self.delay.div_ceil(SECOND / 1000) as u32) {
+                Some(delay_ms) => Access::DelayedObserver { origin, delay_ms },
+                None => Access::Observer { origin },
+            };
             let key = self.run.environment.signers.get_owner(owner.0, owner.1);
             let token = Token {
                 chain_id: self.run.environment.profile.chain_id,
@@ -183,7 +191,7 @@ impl Spectators<'_> {
                 valid_until_height: self.height
                     + TOKEN_VALIDITY_BLOCKS
                     + u64::from(spectator.number),
-                access: Access::Observer { origin },
+                access,
             };
             let builder = self.client.join(format_token(&token.sign(key)));
             let join =
@@ -232,6 +240,11 @@ impl Spectators<'_> {
             {
                 return spectator.waiting_since = None;
             }
+            Event::RolledBack { rollback, .. } if self.delay > 0 => {
+                let message =
+                    format!("a spectator saw the rollback of delegation {}", rollback.delegation);
+                self.statistics.violations.add(ViolationKind::EarlyCopy, message);
+            }
             Event::Closed(reason) => {
                 if !matches!(**reason, Error::Ended(_) | Error::Conflict(_))
                     && spectator.copy.is_some()
@@ -254,7 +267,7 @@ impl Spectators<'_> {
         let spectator = &mut self.spectators[index];
         spectator.waiting_since = Some(now);
         let broadcasts = &mut self.statistics.broadcasts;
-        broadcasts.get_state_mut(copy.delegation, copy.sequence).add_copy(copy.digest);
+        broadcasts.get_state_mut(copy.delegation, copy.sequence).add_copy(copy.digest, now);
         let Some((_, previous_sequence)) = previous else { return };
         let silence = spectator.silence.filter(|&(_, end)| now <= end + CATCH_UP_DURATION);
         // A snapshot delivers the transactions that it skips.

@@ -128,6 +128,7 @@ impl<'a> Generator<'a> {
             .replay(group.replay)
             .standby(group.standby)
             .reassign(group.reassign)
+            .record(plan.scenario.spectators.delay_s > 0.0)
             .events(&stream, to_tag(lineage, 0));
         if let Some(units) = game.session.as_ref().and_then(|session| session.units.as_ref()) {
             builder = builder.prefix(&units.prefix);

@@ -8,12 +8,15 @@ use serde::{Deserialize, Serialize};
 
 use super::faults::Exclusions;
 use super::{Metric, Partial};
-use crate::clock::SECOND;
+use crate::clock::{SECOND, to_nanos};
 use crate::plan::Timeline;
+use crate::scenario::Scenario;
 
 /// Arrival times are rounded up to this.
 const ARRIVAL_RESOLUTION: Nanos = SECOND / 1000;
 const SILENCE_RESOLUTION: Nanos = SECOND / 10;
+/// Between the machines of a distributed run.
+const MAX_CLOCK_OFFSET: Nanos = SECOND;
 
 /// By delegation and sequence.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +31,8 @@ pub struct BroadcastState {
     pub expected_digest: Option<u64>,
     /// Of the tick that produced it.
     pub scheduled_at: Option<Nanos>,
+    /// When the first spectator had it.
+    first_copy_at: Option<Nanos>,
     /// Each entry of these two has its number of spectators.
     digests: Vec<(u64, u64)>,
     arrivals: Vec<(Arrival, u64)>,
@@ -43,7 +48,8 @@ fn increment_count<T: PartialEq>(counts: &mut Vec<(T, u64)>, key: T) {
 }
 
 impl BroadcastState {
-    pub fn add_copy(&mut self, digest: u64) {
+    pub fn add_copy(&mut self, digest: u64, at: Nanos) {
+        self.first_copy_at.get_or_insert(at);
         increment_count(&mut self.digests, digest);
     }
 
@@ -71,6 +77,8 @@ impl Broadcasts {
                 let state = self.get_state_mut(delegation, sequence);
                 state.expected_digest = state.expected_digest.or(other_state.expected_digest);
                 state.scheduled_at = state.scheduled_at.or(other_state.scheduled_at);
+                state.first_copy_at =
+                    state.first_copy_at.into_iter().chain(other_state.first_copy_at).min();
                 state.digests.extend(other_state.digests);
                 state.arrivals.extend(other_state.arrivals);
                 state.last_copy_count += other_state.last_copy_count;
@@ -78,13 +86,21 @@ impl Broadcasts {
         }
     }
 
-    /// Adds the wrong copies and the delivery times to `partial`.
+    /// Adds the wrong and the early copies and the delivery times to `partial`.
     pub(super) fn evaluate(
         self,
+        scenario: &Scenario,
         timeline: &Timeline,
         exclusions: &Exclusions,
         partial: &mut Partial,
     ) {
+        let delay = to_nanos(scenario.spectators.delay_s);
+        let tolerance = MAX_CLOCK_OFFSET * u64::from(scenario.cluster.machine_count > 1);
+        // A relay's fault silences a spectator at once, and an executor's after the delay.
+        let is_explained = |time: Nanos| {
+            exclusions.explains_silence(time)
+                || exclusions.explains_silence(time.saturating_sub(delay))
+        };
         for (delegation, states) in self.0 {
             let mut stalled_count = 0;
             for (sequence, state) in states {
@@ -102,16 +118,28 @@ impl Broadcasts {
                         partial.violations.add(ViolationKind::WrongCopy, message);
                     }
                 }
+                if let (Some(scheduled_at), Some(at)) = (state.scheduled_at, state.first_copy_at)
+                    && at.saturating_sub(scheduled_at) + tolerance < delay
+                {
+                    let age = at.saturating_sub(scheduled_at);
+                    let message = format!(
+                        "a spectator had sequence {sequence} of delegation {delegation} after {age} ns"
+                    );
+                    partial.violations.add(ViolationKind::EarlyCopy, message);
+                }
                 let missing = ((Nanos::MAX, None), stalled_count);
                 stalled_count += state.last_copy_count;
                 let is_measured = |time: &Nanos| timeline.window.contains(time);
                 let Some(scheduled_at) = state.scheduled_at.filter(is_measured) else { continue };
                 for ((at, silent_since), count) in state.arrivals.into_iter().chain([missing]) {
-                    if silent_since.is_some_and(|time| exclusions.explains_silence(time)) {
+                    if silent_since.is_some_and(is_explained) {
                         partial.add_count("excluded_spectator_deliveries", count);
                     } else if count > 0 {
-                        let latency =
-                            if at == Nanos::MAX { at } else { at.saturating_sub(scheduled_at) };
+                        let latency = if at == Nanos::MAX {
+                            at
+                        } else {
+                            at.saturating_sub(scheduled_at + delay)
+                        };
                         let samples = &mut partial.get_bucket_mut(timeline.get_bucket(at)).samples;
                         samples
                             .0

@@ -109,7 +109,12 @@ pub struct Report {
 impl Report {
     pub fn new(scenario: &Scenario, mut partial: Partial, faults: &[Fault]) -> Self {
         let (timeline, exclusions) = (Timeline::new(scenario), Exclusions(faults));
-        std::mem::take(&mut partial.broadcasts).evaluate(&timeline, &exclusions, &mut partial);
+        std::mem::take(&mut partial.broadcasts).evaluate(
+            scenario,
+            &timeline,
+            &exclusions,
+            &mut partial,
+        );
         let (checked_count, unchecked_count) =
             (partial.get_count("checked_copies"), partial.get_count("unchecked_copies"));
         if unchecked_count > checked_count {

@@ -210,25 +210,52 @@ fn a_random_schedule_is_seeded_and_uses_every_action_and_target() {
 
 /// One tick is scheduled at 10 s. The shard of its spectators is merged from JSON.
 fn report_broadcast(receive: impl FnOnce(&mut Broadcasts), faults: &[Fault]) -> Report {
+    report_delayed_broadcast(0.0, receive, faults)
+}
+
+fn report_delayed_broadcast(
+    delay_s: f64,
+    receive: impl FnOnce(&mut Broadcasts),
+    faults: &[Fault],
+) -> Report {
     let (mut owner, mut spectators) = (Partial::default(), Partial::default());
     let state = owner.broadcasts.get_state_mut(1, 5);
     (state.expected_digest, state.scheduled_at) = (Some(7), Some(10 * SECOND));
     receive(&mut spectators.broadcasts);
     owner.merge(serde_json::from_str(&serde_json::to_string(&spectators).unwrap()).unwrap());
     let scenario = load_scenario("match_group = [{ count = 1 }]\nspectators = { count = 2 }");
-    Report::new(&scenario.unwrap(), owner, faults)
+    let mut scenario = scenario.unwrap();
+    scenario.spectators.delay_s = delay_s;
+    Report::new(&scenario, owner, faults)
+}
+
+#[test]
+fn reports_a_copy_that_is_younger_than_the_delay() {
+    for (at, expected) in
+        [(13 * SECOND - 1, [1.0, 0.0]), (13 * SECOND + 20 * MILLISECOND, [0.0, 20.0])]
+    {
+        let receive = |broadcasts: &mut Broadcasts| {
+            let state = broadcasts.get_state_mut(1, 5);
+            state.add_copy(7, at);
+            state.add_arrival(at, None);
+        };
+        let report = report_delayed_broadcast(3.0, receive, &[]);
+        let names = ["violations", "spectator_delivery_p99_ms"];
+        assert_eq!(names.map(|name| report.measured[name].unwrap().0), expected);
+    }
 }
 
 #[test]
 fn compares_the_copies_of_spectators_with_the_states_of_another_shard() {
     for (digest, expected_count) in [(7, 0.0), (8, 1.0)] {
-        let report = report_broadcast(|all| all.get_state_mut(1, 5).add_copy(digest), &[]);
+        let report =
+            report_broadcast(|all| all.get_state_mut(1, 5).add_copy(digest, 10 * SECOND), &[]);
         assert_eq!(
             (report.measured["violations"].unwrap().0, report.valid),
             (expected_count, true)
         );
     }
-    assert!(!report_broadcast(|all| all.get_state_mut(1, 6).add_copy(7), &[]).valid);
+    assert!(!report_broadcast(|all| all.get_state_mut(1, 6).add_copy(7, 10 * SECOND), &[]).valid);
 }
 
 #[test]

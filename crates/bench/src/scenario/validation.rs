@@ -115,12 +115,18 @@ fn validate_audience(scenario: &Scenario, root: &Table) -> Result<(), InvalidKey
     root.check_value("spectators.count", spectators.count, 0..=MAX_COUNT)?;
     root.check_value("spectators.match_count", spectators.match_count, 1..=MAX_RECORDS as u32)?;
     root.check_value("spectators.skew", spectators.skew, SKEW)?;
+    root.check_value("spectators.delay_s", spectators.delay_s, SECONDS)?;
     root.check_value("watchers.count", watchers.count, 0..=MAX_COUNT)?;
     root.check_value("watchers.skew", watchers.skew, SKEW)?;
     let ticking_groups = match_groups.iter().filter(|group| group.ticks_per_s > 0.0);
     let ticking_count: u32 = ticking_groups.map(|group| group.count).sum();
-    if spectators.delay_s != 0.0 {
-        root.refuse("spectators.delay_s", "this release has no delayed tokens")
+    let has_nodes = scenario.cluster.relay_count > 0 && scenario.cluster.archive_count > 0;
+    if spectators.delay_s > 0.0 && !has_nodes {
+        root.refuse("spectators.delay_s", "it needs a relay_count and an archive_count above 0")
+    } else if spectators.delay_s > 0.0
+        && spectators.delay_s >= scenario.warmup_s.min(scenario.drain_s)
+    {
+        root.refuse("spectators.delay_s", "it must be below warmup_s and drain_s")
     } else if spectators.count > 0 && ticking_count < spectators.match_count {
         root.refuse("spectators.match_count", format!("only {ticking_count} matches tick"))
     } else if watchers.count > 0 && match_groups.iter().all(|group| group.count == 0) {

@@ -15,11 +15,14 @@ pub struct TokenArguments {
     /// The delegation's number.
     number: DelegationNumber,
     /// The writer slot that the holder opens.
-    #[arg(long, required_unless_present = "observer")]
+    #[arg(long, required_unless_present_any = ["observer", "delay"])]
     slot: Option<SlotIndex>,
     /// The holder can only read and subscribe.
     #[arg(long, conflicts_with_all = ["slot", "ScopeArguments"])]
     observer: bool,
+    /// The holder is an observer that sees the match this much later. It needs `delegate --record`.
+    #[arg(long, conflicts_with_all = ["slot", "ScopeArguments"], value_parser = humantime::parse_duration)]
+    delay: Option<Duration>,
     /// The time after which the token expires.
     #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
     validity: Duration,
@@ -125,7 +128,7 @@ impl ScopeArguments {
 }
 
 pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) -> Result {
-    let TokenArguments { number, slot, validity, no_auto_revoke, scope, .. } = arguments;
+    let TokenArguments { number, slot, delay, validity, no_auto_revoke, scope, .. } = arguments;
     let writer = slot.map(|slot| Ok::<_, Failure>((slot, scope.into_options(validity)?)));
     let writer = writer.transpose()?;
     // `read_only` comes last, so that this handle itself reports nothing.
@@ -133,7 +136,7 @@ pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) ->
     let handle = builder.read_only().await?;
     let token = match writer {
         Some((slot, options)) => handle.issue_token(slot, &options)?,
-        None => handle.issue_observer_token(validity)?,
+        None => handle.issue_delayed_token(delay.unwrap_or_default(), validity)?,
     };
     context.output.print_value(&json!({ "token": token }), |_| token.clone())
 }

@@ -118,6 +118,7 @@ impl Handle {
                 self.requests.poll_height = Some(height);
                 self.private_prefixes = info.private_prefixes.clone();
                 self.public = info.public.clone();
+                self.is_recorded = info.terms.is_recorded;
                 match get_continuation(&info) {
                     None => self.start_delegation(context, info.assignment),
                     Some(

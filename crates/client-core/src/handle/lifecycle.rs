@@ -79,6 +79,7 @@ impl Handle {
             queue_delays: options.max_queue_delay.map(|delay| Box::new(QueueDelays::new(delay))),
             private_prefixes: Default::default(),
             public: Default::default(),
+            is_recorded: false,
             connection_state: ConnectionState::Connected,
             connected_slots: 0,
             unanswered_message_count: 0,
@@ -89,6 +90,8 @@ impl Handle {
             (Target::Latest(number), credential) => {
                 match RelayLink::for_credential(context, credential) {
                     Some(link) => {
+                        // A match that is younger than the token's delay has no state to show yet.
+                        handle.extend_timeouts(credential.get_delay());
                         (handle.phase, handle.outcomes.delegation) = (Phase::Relayed(link), number);
                     }
                     None => handle.start_locating(number, false),
@@ -100,6 +103,7 @@ impl Handle {
             }
             (Target::New(delegate), Credential::Owner(key)) => {
                 let (member, options) = (handle.get_member(), handle.options.request);
+                handle.is_recorded = delegate.is_recorded;
                 handle.private_prefixes = delegate.private_prefixes.clone();
                 handle.public = leasehold_protocol::PublicKeys::from_request(&delegate);
                 let (key, queued_at) = (key.clone(), context.environment.now);

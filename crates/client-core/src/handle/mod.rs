@@ -130,6 +130,7 @@ pub(crate) struct Handle {
     /// The slots whose last `Presence` event was a connect.
     pub connected_slots: u64,
     unanswered_message_count: u16,
+    pub is_recorded: bool,
     /// The value of `started` at the last `Opened`.
     opened: Option<Arc<Started>>,
     /// The executor has announced the delegation's end on an open channel, after every update.

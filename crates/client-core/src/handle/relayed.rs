@@ -59,7 +59,9 @@ impl RelayLink {
     /// Returns `None` unless `credential` is an observer's token, and the client has relays.
     pub fn for_credential(context: &mut Context, credential: &Credential) -> Option<Box<Self>> {
         let Credential::Token(encoding) = credential else { return None };
-        let is_observer = |token: Token| matches!(token.access, Access::Observer { .. });
+        let is_observer = |token: Token| {
+            matches!(token.access, Access::Observer { .. } | Access::DelayedObserver { .. })
+        };
         let Relays { source, empty_answer_count, .. } = context.relays;
         let discovery = (source == RelaySource::Unknown).then_some(empty_answer_count);
         ((discovery.is_some() || !context.relays.addresses.is_empty())
@@ -75,6 +77,13 @@ impl RelayLink {
             context.relays.disconnect(&mut context.environment.network, probe);
             self.probe_backoff.start_delay(&mut context.environment, PROBE_SCHEDULE, 0);
         }
+    }
+}
+
+impl Credential {
+    pub(super) fn get_delay(&self) -> Duration {
+        let Self::Token(encoding) = self else { return Duration::ZERO };
+        Token::decode_unverified(encoding).map_or(Duration::ZERO, |token| token.access.get_delay())
     }
 }
 

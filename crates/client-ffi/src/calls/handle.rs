@@ -89,7 +89,8 @@ pub fn create_handle_call(
         "issue_observer_token" => {
             let mut validity = TokenOptions::default().validity;
             arguments.take_into("validity_ms", &mut validity)?;
-            to_call(async move { handle.issue_observer_token(validity) })
+            let delay = arguments.take_or("delay_ms", std::time::Duration::ZERO)?;
+            to_call(async move { handle.issue_delayed_token(delay, validity) })
         }
         _ => return Ok(None),
     }))

@@ -326,6 +326,22 @@ impl Delegation {
         )
     }
 
+    /// As [`issue_observer_token`](Self::issue_observer_token), but its holder sees only committed
+    /// states that are at least `delay` old, through a relay. Any delay but zero needs `record`.
+    pub fn issue_delayed_token(&self, delay: Duration, validity: Duration) -> Result<String> {
+        let delay_ms =
+            u32::try_from(delay.saturating_add(Duration::from_nanos(999_999)).as_millis());
+        let delay_ms = delay_ms.map_err(|_| Error::invalid("the delay exceeds 49 days"))?;
+        let Some(delay_ms) = std::num::NonZeroU32::new(delay_ms) else {
+            return self.issue_observer_token(validity);
+        };
+        if !self.get_driver().update_core(|core, _| core.is_recorded(self.get_id())) {
+            return Err(Error::invalid("a delayed token needs a delegation with `record`"));
+        }
+        let origin = self.get_placement().assignment.origin;
+        self.get_client().sign_token(Access::DelayedObserver { origin, delay_ms }, validity)
+    }
+
     fn track_transaction(
         &self,
         transaction: &Transaction,

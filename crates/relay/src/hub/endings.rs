@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::mirror::to_snapshot;
 use super::{Context, Purpose};
-use crate::{ObserverToken, encode_refusal};
+use crate::{LineageKey, ObserverToken, encode_refusal};
 
 enum Lookup {
     /// The query failed, or the delegation's end is not decided.
@@ -56,14 +56,14 @@ impl Endings {
     pub fn find_ending(
         &mut self,
         context: &mut Context,
-        origin: DelegationNumber,
+        key: LineageKey,
         number: DelegationNumber,
     ) -> Option<&Ending> {
         let lookup = self.0.entry(number).or_insert(Lookup::Due(Time::ZERO));
         if matches!(*lookup, Lookup::Due(time) if context.now >= time) {
             *lookup = Lookup::Pending;
             let query = Query::Delegations { numbers: vec![number], with_keys: false };
-            context.start_query(origin, Purpose::Ending(number), query, None);
+            context.start_query(key, Purpose::Ending(number), query, None);
         }
         if let Lookup::Known(ending) = lookup { Some(ending) } else { None }
     }
@@ -87,7 +87,11 @@ impl Endings {
         let answer = if let Ok(Reply::Answer(_, answer)) = reply { Some(answer) } else { None };
         *lookup = match (std::mem::replace(lookup, Lookup::Pending), answer) {
             (Lookup::Pending, Some(Answer::Delegations(mut found))) => {
-                match found.pop().flatten().filter(|info| info.assignment.origin == token.origin) {
+                match found
+                    .pop()
+                    .flatten()
+                    .filter(|info| info.assignment.origin == token.key.origin)
+                {
                     Some(info) => classify_end(context, token, Box::new(info)).unwrap_or(retry),
                     None => {
                         let error = Error::NotFound(format!("delegation {number}"));
@@ -125,7 +129,7 @@ fn classify_end(
     }
     let (number, credential) = (info.assignment.number, Credential::Token(token.encoding.clone()));
     context.start_query(
-        token.origin,
+        token.key,
         Purpose::Ending(number),
         Query::Checkpoint(number),
         Some(credential),

@@ -20,26 +20,28 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
 const IN_FLIGHT_BLOCKS: u64 = 2;
 
 pub(super) struct Freshness {
-    pub source: Source,
+    /// `None` if nothing can confirm the copy.
+    pub source: Option<Source>,
     /// The relay's height when `source` began.
     start_height: Height,
     confirmed_time: Time,
 }
 
 impl Freshness {
-    pub fn new(context: &Context, source: Source) -> Self {
+    pub fn new(context: &Context, source: Option<Source>) -> Self {
         Self { source, start_height: context.rights.height, confirmed_time: context.now }
     }
 
     /// Returns whether the lineage, which now depends on `source`, may keep its spectators.
-    pub fn confirm_source(&mut self, context: &mut Context, source: Source) -> bool {
+    pub fn confirm_source(&mut self, context: &mut Context, source: Option<Source>) -> bool {
         if source != self.source {
             *self = Self::new(context, source);
         }
         let time = match source {
-            Source::Channel => context.now,
-            Source::Ledger => context.rights.answered_poll_time,
-            Source::UnreachedLease(lease) => {
+            None => Time::ZERO,
+            Some(Source::Channel) => context.now,
+            Some(Source::Ledger) => context.rights.answered_poll_time,
+            Some(Source::UnreachedLease(lease)) => {
                 context.renewals.find_silence_time(lease, self.start_height + IN_FLIGHT_BLOCKS)
             }
         };

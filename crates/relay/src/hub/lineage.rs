@@ -4,11 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use leasehold_client_core::{
-    self as client, Credential, Event, HandleId, HandleOptions, Reply, RequestOptions, Source,
-    Target,
-};
-use leasehold_protocol::wire::{ObserverStart, RelayResponse, append_value};
+use leasehold_client_core::{self as client, Event, Reply, Source};
+use leasehold_protocol::wire::ObserverStart;
 use leasehold_protocol::{
     Answer, Continuation, DelegationInfo, DelegationNumber, Error, PrincipalId, Query, Time,
     UpdatePosition,
@@ -19,17 +16,17 @@ use super::endings::Endings;
 use super::freshness::Freshness;
 use super::mirror::Mirror;
 use super::outcome::{Outcome, encode_conflict};
+use super::upstream::{Feed, Upstream};
 use super::{Context, Purpose};
 use crate::{
-    Audience, BROADCAST_TARGET_BYTES, Command, ObserverToken, SpectatorId, encode_refusal,
+    Audience, BROADCAST_TARGET_BYTES, Command, LineageKey, ObserverToken, SpectatorId,
+    encode_refusal,
 };
 
 /// A notice of a commit waits this long for an update, to share its write.
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 /// The copy outlasts its last spectator by this time, so that one which reconnects can continue.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A lineage that has no delegation to open keeps its spectators waiting this long.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 
 struct Spectator {
     /// `None` until its first token has been accepted.
@@ -59,15 +56,8 @@ struct Output {
     shards: FxHashSet<usize>,
 }
 
-struct Upstream {
-    handle: HandleId,
-    token: Arc<ObserverToken>,
-    /// The executor has refused `token` as a renewal.
-    is_token_refused: bool,
-}
-
 pub(super) struct Lineage {
-    origin: DelegationNumber,
+    key: LineageKey,
     owner: Option<PrincipalId>,
     upstream: Option<Upstream>,
     mirror: Mirror,
@@ -86,16 +76,16 @@ pub(super) struct Lineage {
 }
 
 impl Lineage {
-    pub fn new(context: &mut Context, origin: DelegationNumber) -> Self {
-        context.start_query(origin, Purpose::Owner, Query::DelegationByOrigin(origin), None);
+    pub fn new(context: &mut Context, key: LineageKey) -> Self {
+        context.start_query(key, Purpose::Owner, Query::DelegationByOrigin(key.origin), None);
         Self {
-            origin,
+            key,
             owner: None,
             upstream: None,
             mirror: Mirror::new(),
             endings: Endings::default(),
             outcome: None,
-            freshness: Freshness::new(context, Source::Ledger),
+            freshness: Freshness::new(context, Some(Source::Ledger)),
             spectators: FxHashMap::default(),
             waiting: FxHashSet::default(),
             outputs: Default::default(),
@@ -136,9 +126,8 @@ impl Lineage {
         id: SpectatorId,
         token: Arc<ObserverToken>,
     ) {
-        if token.origin != self.origin {
-            let problem =
-                format!("the token is for delegation {}, not {}", token.origin, self.origin);
+        if token.key != self.key {
+            let problem = "the token has another delegation or delay than the handle's".to_owned();
             context
                 .send_command(id, Command::AnswerRenewal(id, Some(Error::Unauthorized(problem))));
         } else if let Some(spectator) = self.spectators.get_mut(&id) {
@@ -171,7 +160,7 @@ impl Lineage {
 
     /// Returns `None` unless an open channel keeps the copy current.
     fn get_current_position(&self) -> Option<UpdatePosition> {
-        self.mirror.get_live_position().filter(|_| self.freshness.source == Source::Channel)
+        self.mirror.get_live_position().filter(|_| self.freshness.source == Some(Source::Channel))
     }
 
     pub fn handle_reply(
@@ -180,7 +169,23 @@ impl Lineage {
         purpose: Purpose,
         reply: client::Result<Reply>,
     ) {
-        let result = match (purpose, reply, &self.upstream, &mut self.outcome) {
+        let result = match (purpose, reply, &mut self.upstream, &mut self.outcome) {
+            (
+                Purpose::Recording,
+                reply,
+                Some(Upstream { feed: Feed::Delayed(follower), .. }),
+                _,
+            ) => {
+                match follower.handle_reply(context.now, self.mirror.get_state(), reply) {
+                    Ok(events) => {
+                        for (index, event) in events.iter().enumerate() {
+                            self.handle_event(context, event, events.get(index + 1));
+                        }
+                    }
+                    Err(error) => self.failure = Some(error),
+                }
+                return;
+            }
             (Purpose::Ending(number), reply, Some(Upstream { token, .. }), _) => {
                 return self.endings.handle_reply(context, token, number, reply);
             }
@@ -190,7 +195,7 @@ impl Lineage {
             (Purpose::Owner, Ok(Reply::Answer(_, Answer::Delegations(mut found))), ..) => {
                 self.owner = found.pop().flatten().map(|info| info.owner);
                 if self.owner.is_none() {
-                    self.failure = Some(Error::NotFound(format!("delegation {}", self.origin)));
+                    self.failure = Some(Error::NotFound(format!("delegation {}", self.key.origin)));
                 }
                 return;
             }
@@ -248,7 +253,7 @@ impl Lineage {
     }
 
     fn fail(&mut self, cause: &client::Error) {
-        let message = format!("the relay cannot follow delegation {}: {cause}", self.origin);
+        let message = format!("the relay cannot follow delegation {}: {cause}", self.key.origin);
         self.failure = Some(Error::Unavailable(message));
     }
 
@@ -278,36 +283,15 @@ impl Lineage {
         }
     }
 
-    /// Opens the relay's handle with the valid `token`, or renews its token if this one lasts longer.
     fn offer_token(
         &mut self,
         context: &mut Context,
         owner: PrincipalId,
         token: Arc<ObserverToken>,
     ) {
-        let Some(upstream) = &mut self.upstream else {
-            let options = HandleOptions {
-                slot: None,
-                is_subscribed: true,
-                revokes_automatically: false,
-                request: RequestOptions { timeout: OPEN_TIMEOUT, ..Default::default() },
-                ..Default::default()
-            };
-            let (target, credential) =
-                (Target::Latest(self.origin), Credential::Token(token.encoding.clone()));
-            let handle = context.core.open_handle(context.now, target, credential, options);
-            context.origins.insert(handle, self.origin);
-            self.upstream = Some(Upstream { handle, token, is_token_refused: false });
-            return;
-        };
-        if token.valid_until_height > upstream.token.valid_until_height
-            || upstream.is_token_refused
-            || context.rights.check_token(&upstream.token, owner).is_err()
-        {
-            // It fails while a renewal is unanswered, and after the handle has closed.
-            let result =
-                context.core.renew_token(context.now, upstream.handle, token.encoding.clone());
-            (upstream.token, upstream.is_token_refused) = (token, result.is_err());
+        match &mut self.upstream {
+            Some(upstream) => upstream.offer_token(context, owner, token),
+            None => self.upstream = Some(Upstream::open(context, token)),
         }
     }
 
@@ -316,7 +300,7 @@ impl Lineage {
         self.flush_outputs(context, context.now);
         let upstream = self.upstream.as_ref();
         let source =
-            upstream.map_or(Source::Ledger, |upstream| context.core.get_source(upstream.handle));
+            upstream.map_or(Some(Source::Ledger), |upstream| upstream.find_source(context));
         let is_fresh = self.freshness.confirm_source(context, source);
         if let Some(owner) = self.owner {
             for id in std::mem::take(&mut self.waiting) {
@@ -328,10 +312,16 @@ impl Lineage {
                 }
             }
         }
-        // The handle keeps trying, so the spectators can return if no other relay serves them.
+        self.upstream.iter_mut().for_each(|upstream| upstream.start_due_query(context));
+        // The upstream keeps trying, so the spectators can return if no other relay serves them.
         if !is_fresh && !self.spectators.is_empty() {
-            let peer = if source == Source::Ledger { "the ledger" } else { "the executor" };
-            let message = format!("the relay cannot reach {peer} for delegation {}", self.origin);
+            let peer = match source {
+                Some(Source::Ledger) => "the ledger",
+                Some(_) => "the executor",
+                None => "an archive",
+            };
+            let message =
+                format!("the relay cannot reach {peer} for delegation {}", self.key.origin);
             self.close_spectators(context, Error::Unavailable(message));
         }
     }
@@ -379,16 +369,26 @@ impl Lineage {
                 live.delegation != delegation || delegation < spectator.min_delegation
             })
         {
-            let Some(ending) = self.endings.find_ending(context, self.origin, delegation) else {
-                return false;
-            };
             let mut payload = Vec::new();
-            let is_complete = spectator.is_subscribed
-                && self.mirror.append_missed_updates(position, &mut payload);
-            ending.append_responses(is_complete, &mut payload);
-            if !ending.is_found() {
-                self.close_spectator(context, id, payload.into());
-                return true;
+            let append_updates = |payload: &mut Vec<u8>| {
+                spectator.is_subscribed && self.mirror.append_missed_updates(position, payload)
+            };
+            if self.key.is_delayed() {
+                // A recording has only the lineage's end, and the ledger's later ones must not show.
+                if let Some(outcome) = &self.outcome {
+                    outcome.append_end(!append_updates(&mut payload), &mut payload);
+                } else if live_position.is_none_or(|live| live.delegation < delegation) {
+                    return false;
+                }
+            } else {
+                let Some(ending) = self.endings.find_ending(context, self.key, delegation) else {
+                    return false;
+                };
+                ending.append_responses(append_updates(&mut payload), &mut payload);
+                if !ending.is_found() {
+                    self.close_spectator(context, id, payload.into());
+                    return true;
+                }
             }
             spectator.progress = Progress::After(delegation);
             context.send_command(id, Command::Send(id, payload.into()));
@@ -405,11 +405,7 @@ impl Lineage {
                 let Some(response) = outcome.find_last_response(context, &upstream.token) else {
                     return false;
                 };
-                let info = Box::new((*outcome.info).clone());
-                append_value(
-                    &mut output,
-                    &RelayResponse::Ended { info, has_dropped_updates: true },
-                );
+                outcome.append_end(true, &mut output);
                 output.extend(response);
             }
             self.close_spectator(context, id, output.into());
@@ -434,7 +430,7 @@ impl Lineage {
             self.mirror.append_missed_updates(position, &mut start);
         }
         self.outputs[usize::from(is_subscribed)].shards.insert(id.shard);
-        let audience = Audience { origin: self.origin, is_subscribed };
+        let audience = Audience { key: self.key, is_subscribed };
         let payloads = [start.into(), self.mirror.encode_opening()];
         context.send_command(id, Command::Attach { spectator: id, audience, payloads });
         true
@@ -444,7 +440,7 @@ impl Lineage {
         for (output, is_subscribed) in self.outputs.iter_mut().zip([false, true]) {
             if !output.payload.is_empty() && output.due_time <= due_time {
                 let payload = Bytes::from(std::mem::take(&mut output.payload));
-                let audience = Audience { origin: self.origin, is_subscribed };
+                let audience = Audience { key: self.key, is_subscribed };
                 for &shard in &output.shards {
                     context.commands[shard].push(Command::Broadcast(audience, payload.clone()));
                 }
@@ -484,10 +480,7 @@ impl Lineage {
     /// Ends its spectators with `error`, and releases its handle.
     pub fn release(mut self, context: &mut Context, error: Error) {
         self.close_spectators(context, error);
-        if let Some(Upstream { handle, .. }) = self.upstream {
-            context.core.release_handle(handle);
-            context.origins.remove(&handle);
-        }
-        context.queries.retain(|_, (origin, _)| *origin != self.origin);
+        self.upstream.into_iter().for_each(|upstream| upstream.release(context));
+        context.queries.retain(|_, (key, _)| *key != self.key);
     }
 }

@@ -59,6 +59,10 @@ impl Mirror {
         }
     }
 
+    pub fn get_state(&self) -> Option<&State> {
+        self.state.as_ref()
+    }
+
     pub fn get_live_position(&self) -> Option<UpdatePosition> {
         self.state.as_ref().filter(|_| self.is_live).map(State::get_position)
     }

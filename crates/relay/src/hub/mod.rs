@@ -5,7 +5,9 @@ mod freshness;
 mod lineage;
 mod mirror;
 mod outcome;
+mod recording;
 mod rights;
+mod upstream;
 
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::freshness::Renewals;
 use self::lineage::Lineage;
 use self::rights::{QUERY_OPTIONS, Rights};
-use crate::{Command, Request, SpectatorId, encode_refusal};
+use crate::{Command, LineageKey, Request, SpectatorId, encode_refusal};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,6 +28,8 @@ pub struct HubConfig {
     pub name: String,
     pub chain_id: ChainId,
     pub voter_count: usize,
+    /// Their node indexes follow those of the voters.
+    pub archive_count: usize,
     pub shard_count: usize,
     pub max_spectators: usize,
     pub seed: [u8; 32],
@@ -37,6 +41,7 @@ enum Purpose {
     Owner,
     Ending(DelegationNumber),
     Conflict,
+    Recording,
 }
 
 /// Everything that a lineage can act on.
@@ -45,11 +50,11 @@ struct Context {
     core: Core,
     rights: Rights,
     renewals: Renewals,
-    /// The origin of each handle and of each spectator.
-    origins: FxHashMap<HandleId, DelegationNumber>,
-    spectators: FxHashMap<SpectatorId, DelegationNumber>,
-    /// The origin of each pending query.
-    queries: FxHashMap<RequestId, (DelegationNumber, Purpose)>,
+    /// The lineage of each handle and of each spectator.
+    handles: FxHashMap<HandleId, LineageKey>,
+    spectators: FxHashMap<SpectatorId, LineageKey>,
+    /// The lineage of each pending query.
+    queries: FxHashMap<RequestId, (LineageKey, Purpose)>,
     /// By shard.
     commands: Vec<Vec<Command>>,
 }
@@ -57,14 +62,14 @@ struct Context {
 impl Context {
     fn start_query(
         &mut self,
-        origin: DelegationNumber,
+        key: LineageKey,
         purpose: Purpose,
         query: Query,
         credential: Option<Credential>,
     ) {
         let request =
             self.core.start_query(self.now, query, credential, Default::default(), QUERY_OPTIONS);
-        self.queries.insert(request, (origin, purpose));
+        self.queries.insert(request, (key, purpose));
     }
 
     fn send_command(&mut self, id: SpectatorId, command: Command) {
@@ -83,10 +88,11 @@ impl Context {
 pub struct Hub {
     name: String,
     max_spectators: usize,
+    has_archives: bool,
     context: Context,
-    lineages: FxHashMap<DelegationNumber, Lineage>,
+    lineages: FxHashMap<LineageKey, Lineage>,
     /// The lineages that `advance` must visit.
-    changed: FxHashSet<DelegationNumber>,
+    changed: FxHashSet<LineageKey>,
     next_tick: Time,
     /// The spectators that it had no room for, and those that were interrupted and observed again.
     pub refusal_count: u64,
@@ -100,27 +106,36 @@ fn create_staleness_error() -> Error {
 
 impl Hub {
     pub fn new(config: HubConfig, now: Time) -> Self {
-        let HubConfig { name, chain_id, voter_count, shard_count, max_spectators, seed } = config;
+        let HubConfig {
+            name,
+            chain_id,
+            voter_count,
+            archive_count,
+            shard_count,
+            max_spectators,
+            seed,
+        } = config;
         let core_config = CoreConfig {
             chain_id,
             node_count: voter_count,
-            archive_count: 0,
+            archive_count,
             connections_per_executor: 1,
             seed,
         };
-        let (rights, renewals, origins, spectators, queries, lineages, changed) =
+        let (rights, renewals, handles, spectators, queries, lineages, changed) =
             Default::default();
         let (mut core, commands) = (Core::new(core_config, now), vec![Vec::new(); shard_count]);
         core.set_address_scope(AddressScope::Peer);
         Self {
             name,
             max_spectators,
+            has_archives: archive_count > 0,
             context: Context {
                 now,
                 core,
                 rights,
                 renewals,
-                origins,
+                handles,
                 spectators,
                 queries,
                 commands,
@@ -155,8 +170,8 @@ impl Hub {
 
     pub fn handle_request(&mut self, now: Time, id: SpectatorId, request: Request) {
         self.set_time(now);
-        let origin = self.context.spectators.get(&id).copied();
-        let lineage = origin.and_then(|origin| self.lineages.get_mut(&origin));
+        let key = self.context.spectators.get(&id).copied();
+        let lineage = key.and_then(|key| self.lineages.get_mut(&key));
         match (request, lineage) {
             (Request::Observe { token, start }, lineage) => {
                 if let Some(lineage) = lineage {
@@ -164,22 +179,22 @@ impl Hub {
                     self.context.spectators.remove(&id);
                     self.interruption_count += 1;
                 }
-                if let Err(error) = self.check_admission() {
+                if let Err(error) = self.check_admission(token.key) {
                     return self.context.close_spectator(id, encode_refusal(error));
                 }
-                let (context, origin) = (&mut self.context, token.origin);
-                context.spectators.insert(id, origin);
-                (self.lineages.entry(origin).or_insert_with(|| Lineage::new(context, origin)))
+                let (context, key) = (&mut self.context, token.key);
+                context.spectators.insert(id, key);
+                (self.lineages.entry(key).or_insert_with(|| Lineage::new(context, key)))
                     .add_spectator(id, (token, now), start);
-                self.changed.insert(origin);
+                self.changed.insert(key);
             }
             (Request::Read, Some(lineage)) => {
                 lineage.start_read(id);
-                self.changed.extend(origin);
+                self.changed.extend(key);
             }
             (Request::RenewToken(token), Some(lineage)) => {
                 lineage.renew_token(&mut self.context, id, token);
-                self.changed.extend(origin);
+                self.changed.extend(key);
             }
             (Request::Leave, Some(lineage)) => {
                 lineage.remove_spectator(id);
@@ -193,7 +208,12 @@ impl Hub {
         }
     }
 
-    fn check_admission(&mut self) -> Result<(), Error> {
+    fn check_admission(&mut self, key: LineageKey) -> Result<(), Error> {
+        if key.is_delayed() && !self.has_archives {
+            let message =
+                "the relay's configuration has no `archives`, so it serves no delayed token";
+            return Err(Error::Unavailable(message.to_owned()));
+        }
         if self.context.spectators.len() >= self.max_spectators {
             self.refusal_count += 1;
             let reason = format!("the relay has its limit of {} spectators", self.max_spectators);
@@ -231,13 +251,13 @@ impl Hub {
             self.changed.extend(self.lineages.keys());
             self.context.commands.iter_mut().for_each(|commands| commands.push(Command::Tick));
         }
-        for origin in self.changed.drain() {
-            let Some(lineage) = self.lineages.get_mut(&origin) else { continue };
+        for key in self.changed.drain() {
+            let Some(lineage) = self.lineages.get_mut(&key) else { continue };
             match lineage.failure.take() {
                 None => lineage.advance(&mut self.context),
                 Some(error) => {
-                    tracing::debug!(%origin, %error, "left a delegation");
-                    let lineage = self.lineages.remove(&origin).expect("it has just been found");
+                    tracing::debug!(?key, %error, "left a delegation");
+                    let lineage = self.lineages.remove(&key).expect("it has just been found");
                     lineage.release(&mut self.context, error);
                 }
             }
@@ -252,17 +272,17 @@ impl Hub {
                 self.lineages.values_mut().for_each(|lineage| lineage.check_tokens(context));
             } else if context.renewals.is_pending(request) {
                 context.renewals.complete_poll(reply);
-            } else if let Some((origin, purpose)) = context.queries.remove(&request)
-                && let Some(lineage) = self.lineages.get_mut(&origin)
+            } else if let Some((key, purpose)) = context.queries.remove(&request)
+                && let Some(lineage) = self.lineages.get_mut(&key)
             {
                 lineage.handle_reply(context, purpose, reply);
-                self.changed.insert(origin);
+                self.changed.insert(key);
             }
         }
         while let Some((handle, result)) = context.core.poll_call_result() {
-            if let (CallResult::TokenRenewed(Err(_)), Some(origin)) =
-                (result, context.origins.get(&handle))
-                && let Some(lineage) = self.lineages.get_mut(origin)
+            if let (CallResult::TokenRenewed(Err(_)), Some(key)) =
+                (result, context.handles.get(&handle))
+                && let Some(lineage) = self.lineages.get_mut(key)
             {
                 lineage.handle_refused_renewal();
             }
@@ -272,12 +292,12 @@ impl Hub {
     fn handle_events(&mut self) {
         let events: Vec<_> = self.context.core.drain_events().collect();
         for (index, (handle, event)) in events.iter().enumerate() {
-            if let Some(&origin) = self.context.origins.get(handle)
-                && let Some(lineage) = self.lineages.get_mut(&origin)
+            if let Some(&key) = self.context.handles.get(handle)
+                && let Some(lineage) = self.lineages.get_mut(&key)
             {
                 let next = events.get(index + 1).filter(|(next_handle, _)| next_handle == handle);
                 lineage.handle_event(&mut self.context, event, next.map(|(_, event)| event));
-                self.changed.insert(origin);
+                self.changed.insert(key);
             }
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use leasehold_client_core::{
     self as client, Conflict, Credential, Reply, get_changed_keys, list_conflict_keys,
 };
-use leasehold_protocol::wire::{RelayResponse, encode_value};
+use leasehold_protocol::wire::{RelayResponse, append_value, encode_value};
 use leasehold_protocol::{Answer, DelegationInfo, KeyList, KeyTable, Query};
 
 use super::{Context, Purpose};
@@ -22,7 +22,7 @@ enum ConflictLookup {
 }
 
 pub(super) struct Outcome {
-    pub info: Arc<DelegationInfo>,
+    info: Arc<DelegationInfo>,
     conflict: ConflictLookup,
 }
 
@@ -37,6 +37,11 @@ impl Outcome {
         Self { info, conflict: ConflictLookup::Due }
     }
 
+    pub fn append_end(&self, has_dropped_updates: bool, output: &mut Vec<u8>) {
+        let info = Box::new((*self.info).clone());
+        append_value(output, &RelayResponse::Ended { info, has_dropped_updates });
+    }
+
     pub fn encode_finish(&self) -> Vec<u8> {
         encode_value(&RelayResponse::Finished(Box::new((*self.info).clone())))
     }
@@ -48,7 +53,9 @@ impl Outcome {
         token: &ObserverToken,
     ) -> Option<Vec<u8>> {
         match &self.conflict {
-            _ if get_changed_keys(&self.info).is_none() => return Some(self.encode_finish()),
+            _ if token.key.is_delayed() || get_changed_keys(&self.info).is_none() => {
+                return Some(self.encode_finish());
+            }
             ConflictLookup::Known(response) => return Some(response.clone()),
             ConflictLookup::Due => {
                 self.conflict = ConflictLookup::ReadingKeys;
@@ -94,5 +101,5 @@ impl Outcome {
 
 fn start_query(context: &mut Context, token: &ObserverToken, query: Query) {
     let credential = Credential::Token(token.encoding.clone());
-    context.start_query(token.origin, Purpose::Conflict, query, Some(credential));
+    context.start_query(token.key, Purpose::Conflict, query, Some(credential));
 }

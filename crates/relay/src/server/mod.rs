@@ -1,5 +1,5 @@
 //! Runs the hub on the calling thread, and one shard per core. Two more threads accept connections,
-//! serve HTTP, and move the hub's bytes to and from the ledger and the executors.
+//! serve HTTP, and move the hub's bytes to and from the other nodes.
 
 mod http;
 mod socket;
@@ -75,6 +75,7 @@ async fn serve_spectators(config: RelayConfig) -> io::Result<()> {
         name: config.name,
         chain_id,
         voter_count: config.voters.len(),
+        archive_count: config.archives.len(),
         shard_count: workers.len(),
         max_spectators: config.max_connections.min(limits.max_connections - spare_count),
         seed: rand::random(),
@@ -89,7 +90,7 @@ async fn serve_spectators(config: RelayConfig) -> io::Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tracing::info!(address = %config.listen, thread_count = workers.len(), "serving spectators");
-    let upstream = Upstream::new(connector, config.voters, sender);
+    let upstream = Upstream::new(connector, config.voters, config.archives, sender);
     tokio::select! {
         () = run_hub(hub, inputs, upstream, &workers, samples) => {}
         _ = terminate.recv() => {}

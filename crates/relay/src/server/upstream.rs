@@ -3,6 +3,7 @@
 use std::io;
 
 use leasehold_client_core::{Action, ConnectionId, Core, Peer};
+use leasehold_config::ReplicaAddress;
 use leasehold_net::{Connector, NodeIdentity, Stream};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,15 +16,27 @@ const READ_BUFFER_BYTES: usize = 16 * 1024;
 
 pub(super) struct Upstream {
     connector: Connector,
-    voters: Vec<String>,
+    /// The voters, and then the archives.
+    ledger_nodes: Vec<ReplicaAddress>,
     inputs: mpsc::Sender<Input>,
     /// The core sends only requests, and closes a connection that leaves them unanswered.
     tasks: FxHashMap<ConnectionId, (mpsc::UnboundedSender<Vec<u8>>, AbortHandle)>,
 }
 
 impl Upstream {
-    pub fn new(connector: Connector, voters: Vec<String>, inputs: mpsc::Sender<Input>) -> Self {
-        Self { connector, voters, inputs, tasks: FxHashMap::default() }
+    pub fn new(
+        connector: Connector,
+        voters: Vec<String>,
+        archives: Vec<ReplicaAddress>,
+        inputs: mpsc::Sender<Input>,
+    ) -> Self {
+        let voters = (0..).zip(voters).map(|(index, address)| ReplicaAddress { index, address });
+        Self {
+            connector,
+            ledger_nodes: voters.chain(archives).collect(),
+            inputs,
+            tasks: FxHashMap::default(),
+        }
     }
 
     pub fn perform_actions(&mut self, core: &mut Core) {
@@ -47,7 +60,9 @@ impl Upstream {
         // A node that is named by its identity presents the cluster's certificate, not its public one.
         let (address, identity) = match peer {
             Peer::Ledger(node) => {
-                (self.voters[usize::from(node)].clone(), NodeIdentity::Ledger(node))
+                let ReplicaAddress { index, address } =
+                    self.ledger_nodes[usize::from(node)].clone();
+                (address, NodeIdentity::Ledger(index))
             }
             Peer::Executor { address, .. } => (address, NodeIdentity::Executor),
             Peer::Relay(address) => (address, NodeIdentity::Relay),

@@ -1,4 +1,6 @@
-//! A model of the ledger and the executors, with one lineage of one record.
+//! A model of the ledger, an archive and the executors, with one lineage of one record.
+
+use std::time::Duration;
 
 use leasehold_client_core::Peer;
 use leasehold_protocol::limits::{BLOCK_TIME, RENEWAL_BLOCKS};
@@ -38,14 +40,17 @@ pub struct Link {
     pub peer: Peer,
     pub output: Vec<u8>,
     received_bytes: u64,
-    queries: Vec<(RequestId, Consistency, Query)>,
+    /// Each with the delay of the token that preceded it.
+    queries: Vec<(RequestId, Consistency, Query, Duration)>,
+    delay: Duration,
     /// The open channel, its delegation, and the last sequence that it was sent.
     channel: Option<(ChannelId, DelegationNumber, Sequence)>,
 }
 
 impl Link {
     pub fn new(peer: Peer) -> Self {
-        Self { peer, output: Vec::new(), received_bytes: 0, queries: Vec::new(), channel: None }
+        let (output, received_bytes, queries, delay, channel) = Default::default();
+        Self { peer, output, received_bytes, queries, delay, channel }
     }
 
     fn send_encoding(&mut self, encoding: Vec<u8>) {
@@ -63,7 +68,13 @@ impl Delegation {
         Some(time.as_nanos().to_le_bytes().repeat(VALUE_BYTES / 8))
     }
 
-    fn create_snapshot(&self, sequence: Sequence) -> Snapshot {
+    pub fn encode_delta(&self, sequence: Sequence) -> Vec<u8> {
+        let mut delta = Vec::new();
+        UpdateWriter::new(&mut delta).write_value(0, None, self.get_value(sequence).as_deref());
+        delta
+    }
+
+    pub fn create_snapshot(&self, sequence: Sequence) -> Snapshot {
         let keys = KeyTable::new(KeyList::new(["secret"]).unwrap());
         let versions = vec![Version::Ledger { height: Height(0), index: 0 }];
         Snapshot {
@@ -166,7 +177,11 @@ impl Backend {
     fn handle_ledger_request(&self, link: &mut Link, index: NodeIndex, request: LedgerRequest) {
         match request {
             LedgerRequest::Query { id, consistency, query } => {
-                link.queries.push((id, consistency, query))
+                link.queries.push((id, consistency, query, link.delay))
+            }
+            LedgerRequest::Authenticate(token) => {
+                link.delay = Token::decode_unverified(&token)
+                    .map_or(Duration::ZERO, |token| token.access.get_delay());
             }
             LedgerRequest::Status { id } => {
                 #[rustfmt::skip]
@@ -221,23 +236,25 @@ impl Backend {
     /// Appends the answers, updates and heartbeats that are due.
     pub fn advance_link(&self, link: &mut Link) {
         let height = self.get_height();
-        for (id, consistency, query) in std::mem::take(&mut link.queries) {
-            if matches!(consistency, Consistency::MinHeight(min_height) if min_height > height) {
-                link.queries.push((id, consistency, query));
-            } else {
-                let answer = self.answer_query(query);
-                link.send_encoding(encode_value(&LedgerResponse::Answer { id, height, answer }));
+        for (id, consistency, query, delay) in std::mem::take(&mut link.queries) {
+            let answer = match (consistency, &query) {
+                (Consistency::MinHeight(min_height), _) if min_height > height => None,
+                (_, Query::Recording(query)) => {
+                    self.read_recording(query.start, delay).map(Answer::Recording)
+                }
+                _ => Some(self.answer_query(query.clone())),
+            };
+            match answer {
+                Some(answer) => {
+                    link.send_encoding(encode_value(&LedgerResponse::Answer { id, height, answer }))
+                }
+                None => link.queries.push((id, consistency, query, delay)),
             }
         }
         if let Some((channel, number, sent_sequence)) = link.channel.take() {
             let delegation = self.find_delegation(number).unwrap();
             for sequence in (sent_sequence + 1).iterate_through(delegation.get_sequence()) {
-                let mut delta = Vec::new();
-                UpdateWriter::new(&mut delta).write_value(
-                    0,
-                    None,
-                    delegation.get_value(sequence).as_deref(),
-                );
+                let delta = delegation.encode_delta(sequence);
                 let update = UpdateEntry { sequence, cause: UpdateCause::Slot(0), delta: &delta };
                 link.send_encoding(encode_value(&ExecutorResponse::Update { channel, update }));
                 if self.sends_messages {

@@ -1,5 +1,7 @@
 //! Promise P9 for one spectator: it gets every update in order, or is told what it missed.
 
+use std::time::Duration;
+
 use leasehold_client_core::{Error, Event, State};
 use leasehold_protocol::{DelegationNumber, Time};
 
@@ -7,6 +9,8 @@ use crate::backend::Backend;
 
 #[derive(Default)]
 pub struct Checker {
+    /// That of its token.
+    pub delay: Duration,
     copy: Option<State>,
     /// The last event that concerns the state was `UpdatesDropped`.
     is_told_of_gap: bool,
@@ -63,6 +67,7 @@ impl Checker {
                 self.check_copy(backend);
             }
             Event::RolledBack { rollback, .. } => {
+                assert!(self.delay.is_zero(), "a delayed spectator sees a rollback");
                 let info = &backend.find_delegation(rollback.delegation).unwrap().info;
                 let end = info.end.as_ref().expect("the delegation is active");
                 assert!(end.is_reverted && rollback.state.sequence == info.committed_sequence);
@@ -107,6 +112,7 @@ impl Checker {
         let value = delegation.get_value(copy.sequence);
         assert!(value.as_deref() == copy.get_value("secret"), "the copy has a wrong value");
         self.newest_time = self.newest_time.max(delegation.history[copy.sequence.0 as usize]);
+        assert!(self.newest_time + self.delay <= backend.now, "the copy is younger than the delay");
         self.is_told_of_gap = false;
     }
 }

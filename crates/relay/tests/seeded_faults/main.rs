@@ -1,5 +1,6 @@
 //! Runs relays and the client cores of their spectators with seeded faults, and checks promise P9.
 
+mod archive;
 mod backend;
 mod checker;
 mod single_faults;
@@ -58,13 +59,14 @@ fn inject_fault(
     }
 }
 
-fn run_seed(seed: u64) -> Vec<Checker> {
+fn run_seed(seed: u64, has_delays: bool) -> Vec<Checker> {
     let mut world = World::new(seed);
     for step in 0..FAULT_STEP_COUNT + QUIET_STEP_COUNT {
         if world.spectators.len() < SPECTATOR_COUNT && step % 40 == 0 {
             let is_short = world.spectators.len().is_multiple_of(3);
             let block_count = if is_short { world.random.random_range(10..100) } else { 10_000 };
-            world.add_spectator(block_count, 0..RELAY_COUNT);
+            let delay_ms = [0, 2000, 0, 5000][world.spectators.len() % 4] * u32::from(has_delays);
+            world.add_spectator(block_count, delay_ms, 0..RELAY_COUNT);
         }
         world.run_step(|World { backend, relays, spectators, random }| {
             if step < FAULT_STEP_COUNT {
@@ -96,11 +98,21 @@ fn run_seed(seed: u64) -> Vec<Checker> {
 
 #[test]
 fn spectators_get_every_update_or_are_told_what_they_missed() {
+    run_seeds(false);
+}
+
+#[test]
+fn delayed_spectators_beside_live_ones_see_nothing_early_and_no_rollback() {
+    run_seeds(true);
+}
+
+fn run_seeds(has_delays: bool) {
     let seed_count = std::env::var("SEED_COUNT").map_or(200, |text| text.parse().unwrap());
     let mut totals = [0; 3];
     for seed in 0..seed_count {
         println!("seed {seed}");
-        for &Checker { update_count, gap_count, rollback_count, .. } in &run_seed(seed) {
+        for &Checker { update_count, gap_count, rollback_count, .. } in &run_seed(seed, has_delays)
+        {
             totals = [totals[0] + update_count, totals[1] + gap_count, totals[2] + rollback_count];
         }
     }

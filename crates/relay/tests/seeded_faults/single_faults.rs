@@ -29,7 +29,7 @@ impl World {
     }
 
     fn add_reliable_spectator(&mut self, block_count: u64, relays: std::ops::Range<usize>) {
-        self.add_spectator(block_count, relays);
+        self.add_spectator(block_count, 0, relays);
         self.spectators.last_mut().unwrap().break_probability = 0.0;
     }
 
@@ -40,7 +40,7 @@ impl World {
     #[track_caller]
     fn assert_current_copies(&self) {
         for Spectator { checker, .. } in &self.spectators {
-            let age = self.backend.now - checker.newest_time;
+            let age = self.backend.now - checker.newest_time - checker.delay;
             assert!(age < Duration::from_secs(1), "a spectator's copy is {age:?} old");
         }
     }
@@ -187,6 +187,25 @@ fn spectators_return_to_a_restarted_relay_without_a_gap() {
         let gap_count = count_gaps(world);
         world.run_for(Duration::from_secs(40));
         assert_eq!((world.count_spectators(0), count_gaps(world)), (expected_count, gap_count));
+        world.assert_current_copies();
+    });
+}
+
+#[test]
+fn delayed_spectators_leave_a_relay_that_is_cut_from_the_archive() {
+    run_seeds(|world| {
+        let run_with_commits = |world: &mut World, duration: Duration| {
+            for _ in 0..duration.as_millis() / STEP.as_millis() {
+                world.run_for(STEP);
+                world.backend.commit_checkpoint();
+            }
+        };
+        (0..2).for_each(|_| world.add_spectator(LONG_VALIDITY_BLOCKS, 3000, 0..RELAY_COUNT));
+        world.spectators.iter_mut().for_each(|spectator| spectator.break_probability = 0.0);
+        run_with_commits(world, Duration::from_secs(3));
+        world.assert_current_copies();
+        world.relays[0].archive_delayed_until = Time::MAX;
+        run_with_commits(world, MAX_PAUSE);
         world.assert_current_copies();
     });
 }

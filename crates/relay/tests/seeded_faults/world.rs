@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -64,6 +65,7 @@ pub struct Relay {
     pub paused_until: Time,
     pub ledger_delayed_until: Time,
     pub executor_delayed_until: Time,
+    pub archive_delayed_until: Time,
     /// It never hears this lease's executor.
     pub unreachable_lease: Option<LeaseId>,
 }
@@ -72,8 +74,15 @@ impl Relay {
     pub fn new(now: Time, seed: [u8; 32]) -> Self {
         let (name, chain_id, shard_count) = (String::new(), CHAIN_ID, SHARD_COUNT);
         let max_spectators = SPECTATOR_COUNT * 3 / 4;
-        let config =
-            HubConfig { name, chain_id, voter_count: 1, shard_count, max_spectators, seed };
+        let config = HubConfig {
+            name,
+            chain_id,
+            voter_count: 1,
+            archive_count: 1,
+            shard_count,
+            max_spectators,
+            seed,
+        };
         Self {
             hub: Hub::new(config, now),
             shards: (0..SHARD_COUNT).map(|index| Shard::new(index, CHAIN_ID)).collect(),
@@ -81,6 +90,7 @@ impl Relay {
             paused_until: now,
             ledger_delayed_until: now,
             executor_delayed_until: now,
+            archive_delayed_until: now,
             unreachable_lease: None,
         }
     }
@@ -96,7 +106,8 @@ impl Relay {
                     Time::MAX
                 }
                 Peer::Executor { .. } => self.executor_delayed_until,
-                _ => self.ledger_delayed_until,
+                Peer::Ledger(0) => self.ledger_delayed_until,
+                _ => self.archive_delayed_until,
             };
             if now >= delayed_until.max(self.paused_until) {
                 self.hub.get_core().handle_input(now, id, &std::mem::take(&mut link.output));
@@ -149,7 +160,12 @@ pub struct Spectator {
 }
 
 impl Spectator {
-    fn new(now: Time, valid_until_height: Height, relays: Range<usize>, seed: [u8; 32]) -> Self {
+    fn new(
+        now: Time,
+        (valid_until_height, delay_ms): (Height, u32),
+        relays: Range<usize>,
+        seed: [u8; 32],
+    ) -> Self {
         let (chain_id, key) = (CHAIN_ID, create_owner_key());
         let config = CoreConfig {
             chain_id,
@@ -160,7 +176,14 @@ impl Spectator {
         };
         let mut core = Core::new(config, now);
         core.set_relays(relays.map(|index| format!("{index}:1")).collect()).unwrap();
-        let (signer, access) = (key.get_public_key(), Access::Observer { origin: ORIGIN });
+        let (signer, access) = match NonZeroU32::new(delay_ms) {
+            Some(delay_ms) => {
+                (key.get_public_key(), Access::DelayedObserver { origin: ORIGIN, delay_ms })
+            }
+            None => (key.get_public_key(), Access::Observer { origin: ORIGIN }),
+        };
+        let mut checker = Checker::default();
+        checker.delay = access.get_delay();
         let token = Token { chain_id, signer, valid_until_height, access }.sign(&key);
         let request = RequestOptions { timeout: Duration::from_secs(600), ..Default::default() };
         let options =
@@ -173,7 +196,7 @@ impl Spectator {
             break_probability: 0.01,
             paused_until: now,
             valid_until_height,
-            checker: Checker::default(),
+            checker,
         }
     }
 
@@ -258,9 +281,14 @@ impl World {
     }
 
     /// Its token lasts `block_count` blocks, and it knows the relays with these indexes.
-    pub fn add_spectator(&mut self, block_count: u64, relays: Range<usize>) {
+    pub fn add_spectator(&mut self, block_count: u64, delay_ms: u32, relays: Range<usize>) {
         let (now, valid_until_height) = (self.backend.now, self.backend.get_height() + block_count);
-        self.spectators.push(Spectator::new(now, valid_until_height, relays, self.random.random()));
+        self.spectators.push(Spectator::new(
+            now,
+            (valid_until_height, delay_ms),
+            relays,
+            self.random.random(),
+        ));
     }
 
     /// Advances the time, calls `change`, and runs every process.
