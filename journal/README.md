@@ -62,6 +62,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Zones](zones.md)
 - [Expiry by the voters' connected clock](connected-clock.md)
 - [The withdrawn revoke](withdrawn-revoke.md)
+- [One time budget for a revoke](revoke-budget.md)
 - [Recovery after a revert](recovery.md)
 
 ## The executor and programs

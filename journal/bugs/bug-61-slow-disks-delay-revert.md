@@ -74,9 +74,5 @@ An election would use up that time without any block, so a new leader spares fin
 **Tests.** `ends_a_revoke_within_15_s_of_its_arrival_with_blocks_of_up_to_4500_ms` and its neighbours, `returns_the_matches_of_an_unreachable_executor_in_time_while_blocks_are_slow`,
 and the cases `revokes/slow-blocks-delay-owners-revoke` (8.8 s) and `revokes/slow-blocks-delay-automatic-revoke`.
 
-**Still open.**
-
-- If clients have lost an executor that cannot commit the final checkpoint either, the records return after 4.2 s of silence, the deadline of 6.4 s and two blocks, and a standby or `reassign` adds two.
-  The simulator passed with syncs of up to 1.2 s, and 2 of 8 runs failed with 1.8 s. `revokes/slow-blocks-and-uplink-delay-automatic-revoke` takes 19.7 s with syncs of 4 s. Above 3.6 s only a revert in the revoke's own block could meet the bound.
-- A new leader knows no arrival times, so an election allows 2 s per block. Terms shorter than 3 s leave an owner's revoke to its height. A reservation counts blocks.
-- The deadline's extra block time lets the most uneven blocks of 4.5 s take 15.4 s.
+That left an executor that its clients had lost and that could not commit either (19.7 s with syncs of 4 s), and repeated elections.
+[One time budget](../revoke-budget.md) replaced these rules, and lists what is still open.

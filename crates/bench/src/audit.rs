@@ -413,6 +413,7 @@ fn count_named_items(body: &Body) -> (u64, u64) {
         | Body::Close(delegations)
         | Body::ReplaceProgram { delegations, .. }
         | Body::DeclineRecoveries { numbers: delegations, .. }
+        | Body::RevertUnreachable { numbers: delegations, .. }
         | Body::Resume { delegations, .. } => (0, count_distinct(delegations.iter())),
         Body::ReportUnreachable(UnreachableReport::Delegations(numbers))
         | Body::RevokeUnreachable(UnreachableRevoke { numbers: Some(numbers), .. }) => {

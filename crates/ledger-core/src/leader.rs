@@ -12,6 +12,7 @@ use bytes::Bytes;
 use leasehold_consensus::{Entry, Term};
 use leasehold_ledger_state::{ReadSet, State};
 use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::revoke_budget::{MAX_BLOCK_TIME, SLOW_PUBLICATION_TIME, TAKEOVER_TIME};
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
     DelegationNumber, Error, Height, LeaseId, NodeIndex, Time, TransactionId, TransactionKind,
@@ -34,6 +35,8 @@ const CREDIT_MARGIN: Duration = Duration::from_millis(10);
 /// The seal waits, for at most `MAX_SEAL_DELAY`, while the queued commits would take longer than this.
 const MAX_SEAL_DURATION: Duration = Duration::from_millis(40);
 const MAX_SEAL_DELAY: Duration = Duration::from_millis(100);
+/// Separates the steps that drive hand-backs while a block is slow.
+const HAND_BACK_PERIOD: Duration = Duration::from_millis(50);
 /// Bounds the memory that repeated submissions of one transaction take.
 const MAX_WAITERS: usize = 8;
 
@@ -44,11 +47,15 @@ pub enum Step {
     SendCredits,
     ApplyCommits,
     Seal,
+    DriveHandBacks,
 }
 
 enum Phase {
     /// All blocks were published at this time.
     Idle(Time),
+    /// After a slow block, the next one opens at this time, because the executor of a revoked
+    /// delegation may only now have learned of its promotion or of its last commit.
+    Postponed(Time),
     /// The credits are sent in a step of their own, because opening takes time, which their
     /// deadlines must not include.
     Crediting(OpenBlock, Vec<Allotment>),
@@ -73,6 +80,11 @@ pub(crate) struct Leader {
     phase: Phase,
     /// The earliest time for the next seal.
     seal_time: Time,
+    /// From this time on the proposed block is slow, and the next `Step::DriveHandBacks` is due.
+    hand_back_time: Time,
+    /// When the last block opened, if its publication was slow.
+    slow_open_time: Option<Time>,
+    open_time: Time,
     /// The open block may be able to take a queued commit.
     has_new_commits: bool,
     execution_timer: ExecutionTimer,
@@ -87,11 +99,16 @@ impl Leader {
     /// The previous leader sealed its last block before `now`.
     pub fn new(now: Time, term: Term, view: &View, read_cpu_clock: CpuClock) -> Self {
         let seal_time = now + BLOCK_TIME;
+        let mut builder = Builder::new(view, read_cpu_clock);
+        builder.record_publication(now, &view.state);
         Self {
             term,
-            builder: Builder::new(view, read_cpu_clock),
+            builder,
             phase: Phase::Idle(now),
             seal_time,
+            hand_back_time: Time::MAX,
+            slow_open_time: None,
+            open_time: now,
             has_new_commits: false,
             execution_timer: ExecutionTimer::default(),
             announcement: Announcement::default(),
@@ -110,12 +127,13 @@ impl Leader {
             Phase::Crediting(..) => Some(Time::ZERO),
             Phase::Open(_) if self.has_new_commits => Some(Time::ZERO),
             Phase::Open(_) => Some(self.seal_time),
-            Phase::Proposed { .. } => None,
+            Phase::Postponed(open_time) => Some(open_time.min(self.hand_back_time)),
+            Phase::Proposed { .. } => self.builder.has_hand_backs().then_some(self.hand_back_time),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.phase, Phase::Idle(_))
+        matches!(self.phase, Phase::Idle(_) | Phase::Postponed(_))
     }
 
     pub fn handle_command(
@@ -125,7 +143,7 @@ impl Leader {
         command: Command,
         outputs: &mut VecDeque<Output>,
     ) {
-        self.builder.observe_command(now, &command);
+        self.builder.observe_command(now, state, &command);
         match command {
             Command::Submit { requester, principal, transaction } => {
                 let waiter = Waiter { requester, needs_receipt: true };
@@ -202,9 +220,19 @@ impl Leader {
         outputs.extend(self.announcement.take_output());
         let step;
         (step, self.phase) = match mem::replace(&mut self.phase, Phase::Idle(now)) {
-            Phase::Idle(_) => {
+            Phase::Idle(_) if let Some(open_time) = self.take_postponement(now, state) => {
+                self.drive_hand_backs(now, state, outputs);
+                (Step::DriveHandBacks, Phase::Postponed(open_time))
+            }
+            phase @ Phase::Postponed(open_time) if now < open_time => {
+                self.drive_hand_backs(now, state, outputs);
+                (Step::DriveHandBacks, phase)
+            }
+            Phase::Idle(_) | Phase::Postponed(_) => {
+                self.open_time = now;
                 let (block, credits) = self.builder.open_block(now, self.seal_time, state);
                 self.has_new_commits = self.builder.get_queued_writes()[Class::Periodic] > 0;
+                outputs.extend(self.builder.request_late_handovers(now, state));
                 (Step::Open, Phase::Crediting(block, credits))
             }
             Phase::Crediting(block, credits) => {
@@ -229,7 +257,8 @@ impl Leader {
                 (Step::ApplyCommits, Phase::Open(block))
             }
             Phase::Open(block) => {
-                self.seal_time = now + BLOCK_TIME;
+                (self.seal_time, self.hand_back_time) =
+                    (now + BLOCK_TIME, now + SLOW_PUBLICATION_TIME);
                 let (data, block, outcomes) =
                     self.builder.seal_block(now, unix_ms, state.get_hash(), block);
                 let commits =
@@ -238,9 +267,24 @@ impl Leader {
                 outputs.push_back(Output::Propose { term: self.term, data: data.clone() });
                 (Step::Seal, Phase::Proposed { data, block: Arc::new(block), outcomes })
             }
-            Phase::Proposed { .. } => unreachable!("a proposed block has no deadline"),
+            Phase::Proposed { data, block, outcomes } => {
+                self.drive_hand_backs(now, block.effects.get_state(), outputs);
+                (Step::DriveHandBacks, Phase::Proposed { data, block, outcomes })
+            }
         };
         Some(step)
+    }
+
+    fn drive_hand_backs(&mut self, now: Time, state: &State, outputs: &mut VecDeque<Output>) {
+        self.hand_back_time = now + HAND_BACK_PERIOD;
+        outputs.extend(self.builder.drive_hand_backs(now, state));
+    }
+
+    /// Returns the time for `Phase::Postponed`. It keeps the openings within P4's assumption.
+    fn take_postponement(&mut self, now: Time, state: &State) -> Option<Time> {
+        let open_time = (self.slow_open_time.take()? + MAX_BLOCK_TIME).min(now + TAKEOVER_TIME);
+        (open_time > now && self.builder.plan_postponement(now, open_time, state))
+            .then_some(open_time)
     }
 
     /// Returns the executed block, if `entry` is this leader's proposal.
@@ -255,7 +299,10 @@ impl Leader {
             && block.height <= state.get_height()
         {
             let outcomes = mem::take(outcomes);
-            self.phase = Phase::Idle(now);
+            let is_slow = now >= self.seal_time - BLOCK_TIME + SLOW_PUBLICATION_TIME;
+            (self.phase, self.slow_open_time) =
+                (Phase::Idle(now), is_slow.then_some(self.open_time));
+            self.builder.record_publication(now, state);
             self.release_outcomes(outcomes, outputs);
             self.announce_reads(&ReadSet::default(), outputs);
         }

@@ -108,6 +108,7 @@ impl State {
             | Body::Revoke(numbers)
             | Body::ReplaceProgram { delegations: numbers, .. }
             | Body::DeclineRecoveries { numbers, .. }
+            | Body::RevertUnreachable { numbers, .. }
             | Body::Close(numbers) => check_batch(numbers.iter().copied()),
             Body::RevokeRange { first, last, kept, .. } => check_range(*first, *last, kept),
             Body::WithdrawRevokes(withdrawal) => match &withdrawal.selection {
@@ -215,6 +216,7 @@ fn check_role(principal: &Principal, body: &Body) -> Result<(), Error> {
         | Body::PublishModel { .. }
         | Body::RevokeUnreachable(_)
         | Body::RevokeRange { .. }
+        | Body::RevertUnreachable { .. }
         | Body::WithdrawRevokes(_)
         | Body::DeclineRecoveries { .. }
         | Body::Reconfigure { .. } => (permissions.contains(&Permission::Execute), "execute"),

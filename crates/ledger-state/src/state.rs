@@ -270,7 +270,7 @@ impl State {
         &self.principals.get_row(id.0.into()).expect("principals are never removed").principal
     }
 
-    pub(crate) fn find_delegation(&self, number: DelegationNumber) -> Option<&Delegation> {
+    pub fn find_delegation(&self, number: DelegationNumber) -> Option<&Delegation> {
         self.delegations.get_row(number.0).map(|shared| &shared.row)
     }
 

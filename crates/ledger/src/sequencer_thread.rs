@@ -286,6 +286,7 @@ impl SequencerThread {
         let unix_ms = self.convert_to_unix_ms(now);
         match self.sequencer.handle_timeout(now, unix_ms) {
             Some(Step::Open) => drop(self.record_step("open", now)),
+            Some(Step::DriveHandBacks) => {}
             Some(Step::ApplyCommits) => drop(self.record_step("early", now)),
             Some(Step::Seal) => self.execution_time = Some(self.record_step("seal", now)),
             Some(Step::SendCredits) | None => {}

@@ -36,6 +36,7 @@ mod record_credit;
 mod record_set;
 mod recording;
 mod recovery;
+pub mod revoke_budget;
 mod scope;
 mod signing;
 mod slot_generations;

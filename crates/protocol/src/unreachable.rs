@@ -8,6 +8,7 @@
 //!    [`WRITER_SILENCE_TIMEOUT`], it submits an [`UnreachableRevoke`] or a [`crate::Body::RevokeRange`].
 //! 3. As after any revoke, it sends the final checkpoints, and the ledger reverts what is not back
 //!    after one lease TTL. If a writer returns first, it submits a [`RevokeWithdrawal`] instead.
+//!    If slow blocks leave no time for that TTL, it submits a [`crate::Body::RevertUnreachable`].
 
 use std::time::Duration;
 

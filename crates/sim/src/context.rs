@@ -103,6 +103,8 @@ pub struct Context {
     pub bulk_target: Option<ProcessIndex>,
     /// While it is set, each transaction rewrites a record with this many random bytes.
     pub padding_bytes: Option<usize>,
+    /// The delegations that their owners are to revoke in their next step.
+    pub due_revokes: BTreeSet<DelegationNumber>,
     /// The lease in each executor's lease file.
     pub recorded_leases: BTreeMap<ProcessIndex, LeaseId>,
     is_tracing: bool,
@@ -138,6 +140,7 @@ impl Context {
             sent_checkpoints: BTreeMap::new(),
             bulk_target: None,
             padding_bytes: None,
+            due_revokes: BTreeSet::new(),
             recorded_leases: BTreeMap::new(),
             is_tracing,
             queue: BinaryHeap::new(),

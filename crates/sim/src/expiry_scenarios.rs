@@ -122,8 +122,12 @@ fn repeat_outages(run: &mut Run, has_blockless_intervals: bool) {
         let is_short = has_blockless_intervals && index % 2 == 1;
         let timeout = if is_short { Duration::from_millis(900) } else { FAULT_DURATION };
         run.run_until(timeout, |context| context.checker.get_height() > height);
-        VOTERS.for_each(|voter| run.world.stop_process(voter));
-        run.run_for(Duration::from_millis(300));
-        VOTERS.for_each(|voter| run.world.start_process(voter));
+        restart_voters(run);
     }
+}
+
+pub(crate) fn restart_voters(run: &mut Run) {
+    VOTERS.for_each(|voter| run.world.stop_process(voter));
+    run.run_for(Duration::from_millis(300));
+    VOTERS.for_each(|voter| run.world.start_process(voter));
 }

@@ -22,6 +22,8 @@ pub enum LinkFault {
     SlowLeaderLink { bytes_per_s: u64, max_queue_bytes: Option<usize> },
     /// Drops the large packets of the other voters and the executors to the leader.
     LargePacketLoss,
+    /// Closes each connection from an executor to a voter after this many bytes.
+    ConnectionLimit(usize),
     /// Delays each message between the executors and the voters by this long, in both directions.
     Delay(Duration),
     /// Limits each executor's link to the voters, and restarts the leader periodically.
@@ -72,6 +74,9 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
             links.push(context.network.bandwidth.add_link(path, bytes_per_s, max_queue_bytes));
         }
         LinkFault::LargePacketLoss => context.network.packet_filter.paths.push(path),
+        LinkFault::ConnectionLimit(max_bytes) => {
+            context.network.connection_limits.extend(executors.map(|index| (index, max_bytes)));
+        }
         LinkFault::Delay(delay) => context.network.ledger_delay = delay,
         LinkFault::RepeatedElections { bytes_per_s, period } => {
             links.extend(
@@ -97,6 +102,7 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
 
     let context = &mut run.world.context;
     (context.padding_bytes, context.network.ledger_delay) = (None, Duration::ZERO);
+    context.network.connection_limits.clear();
     links.into_iter().for_each(|link| context.network.bandwidth.lift_limit(link));
     for path in context.network.packet_filter.paths.clone() {
         context.remove_packet_filter(&path);

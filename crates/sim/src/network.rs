@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use leasehold_consensus::Message;
 use leasehold_protocol::Time;
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, encode_value};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -62,6 +62,8 @@ struct Connection {
     endpoints: [Endpoint; 2],
     is_established: bool,
     is_reset: bool,
+    /// The bytes of the client's requests since it has had a limit.
+    request_bytes: usize,
 }
 
 pub struct Network {
@@ -78,6 +80,8 @@ pub struct Network {
     pub congestion_fault_counts: [u32; PROCESS_COUNT],
     /// The number of faults that reduce the credits for each executor to 0, as an overload does.
     pub credit_fault_counts: [u32; PROCESS_COUNT],
+    /// Each executor whose path closes a connection to a voter, after this many bytes of requests.
+    pub connection_limits: Vec<(ProcessIndex, usize)>,
     pub bandwidth: Bandwidth,
     pub packet_filter: PacketFilter,
     connections: BTreeMap<ConnectionId, Connection>,
@@ -95,6 +99,7 @@ impl Network {
             ledger_delay: Duration::ZERO,
             congestion_fault_counts: [0; PROCESS_COUNT],
             credit_fault_counts: [0; PROCESS_COUNT],
+            connection_limits: Vec::new(),
             bandwidth: Bandwidth::default(),
             packet_filter: PacketFilter::new(),
             connections: BTreeMap::new(),
@@ -112,6 +117,11 @@ impl Network {
 
     pub fn block_link(&mut self, from: ProcessIndex, to: ProcessIndex) {
         self.block_counts[from][to] += 1;
+    }
+
+    pub fn find_connection_limit(&self, executor: ProcessIndex) -> Option<usize> {
+        let limits = self.connection_limits.iter().filter(|limit| limit.0 == executor);
+        limits.map(|&(_, max_bytes)| max_bytes).min()
     }
 
     /// Whether this end of the connection still receives.
@@ -206,7 +216,8 @@ impl Context {
             is_open: true,
             inbox: VecDeque::new(),
         });
-        let connection = Connection { endpoints, is_established: false, is_reset: false };
+        let connection =
+            Connection { endpoints, is_established: false, is_reset: false, request_bytes: 0 };
         self.network.connections.insert(id, connection);
         self.send_payload(id, Side::Client, Payload::Connect);
         self.schedule_input(self.now + CONNECT_TIMEOUT, client, Input::ConnectTimeout(id));
@@ -245,6 +256,18 @@ impl Context {
         if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");
             time += self.draw_duration(0..2_500_000);
+        }
+        if let Payload::Request(request) = &payload
+            && let Some(max_bytes) = self.network.find_connection_limit(client)
+            && let Some(connection) = self.network.connections.get_mut(&id)
+        {
+            connection.request_bytes += encode_value(request).len();
+            if connection.request_bytes > max_bytes {
+                connection.is_reset = true;
+                self.increment_counter("network.connection_limit_reached");
+                self.push_payload(id, Side::Client, time, Payload::Close);
+                return self.push_payload(id, Side::Server, time, Payload::Close);
+            }
         }
         self.push_payload(id, sender.get_opposite(), time, payload);
     }

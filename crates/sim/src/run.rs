@@ -56,6 +56,8 @@ fn parse_fault_pattern(pattern: &str) -> Result<String, String> {
 pub(crate) struct Run {
     pub world: World,
     faults: Faults,
+    /// The time so far with three connected, recovered voters.
+    pub available_time: Duration,
     sample_time: Time,
     was_available: bool,
     sampled_height: Height,
@@ -93,6 +95,7 @@ impl Run {
         Self {
             faults: Faults::new(&mut world, fault_patterns),
             world,
+            available_time: Duration::ZERO,
             sample_time: Time::ZERO,
             was_available: false,
             sampled_height: Height(0),
@@ -144,6 +147,7 @@ impl Run {
                 || !can_reach_ledger
                 || network.delay_fault_counts[executor] > 0
                 || network.packet_filter.is_delaying(executor)
+                || network.find_connection_limit(executor).is_some()
             {
                 revokes.record_outage(executor, height);
             }
@@ -200,6 +204,7 @@ impl Run {
         }
         let Context { checker, counters, network, .. } = &mut self.world.context;
         checker.check_silent_leases(sample, &responsive_leases, counters);
+        checker.check_revoked_delegations(sample);
         checker.check_unreachable_delegations(sample, &writers, |client, executor| {
             network.are_connected(client, executor)
         });
@@ -212,6 +217,7 @@ impl Run {
         let height = context.checker.get_height();
         let has_advanced = std::mem::replace(&mut self.sampled_height, height) < height;
         let available_time = if was_available && is_available { elapsed } else { Duration::ZERO };
+        self.available_time += available_time;
         self.block_age =
             if has_advanced { Duration::ZERO } else { self.block_age + available_time };
         self.check_locked_time(LedgerSample {

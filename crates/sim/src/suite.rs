@@ -106,6 +106,7 @@ const RARE_PATHS: &[&str] = &[
     "ledger.torn_write",
     "ledger.undecided",
     "ledger.unsynced_writes_lost",
+    "network.connection_limit_reached",
     "network.duplicate",
     "network.large_packet_dropped",
     "network.limited_segment",

@@ -41,6 +41,15 @@ fn commits_while_the_leaders_link_drops_large_packets() {
     }
 }
 
+/// Bug 339.
+#[test]
+fn resumes_uploads_on_a_path_that_closes_each_connection_after_some_bytes() {
+    for (max_bytes, follower_count) in [(16_000, None), (16_000, Some(4)), (6_000, None)] {
+        let fault = LinkFault::ConnectionLimit(max_bytes);
+        check_scenario(LinkScenario { fault, follower_count, record_bytes: 30_000 }, 3);
+    }
+}
+
 /// Bug 105. The delay begins at once, on every link of every executor.
 #[test]
 fn keeps_every_lease_under_delays_of_up_to_2400_ms_in_each_direction() {

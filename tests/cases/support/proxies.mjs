@@ -22,26 +22,30 @@ async function relayDatagrams(server, targetAddress, link) {
   await once(listener.bind(server.address().port, server.address().address), "listening");
 }
 
-/** Returns the settings and the counters of a link. Its rates apply to each connection. */
+/** Returns the settings and the counters of a link. Its rates apply to each connection, which it closes after `maxUpBytes`. */
 export function createLink() {
   return {
     isCut: false,
     downBytesPerS: Infinity,
     upBytesPerS: Infinity,
     delayMs: 0,
+    maxUpBytes: Infinity,
     downBytes: 0,
     upBytes: 0,
   };
 }
 
 async function forwardBytes(source, target, link, direction) {
-  let [delivery, idleTime] = [Promise.resolve(), 0];
+  let [delivery, idleTime, byteCount] = [Promise.resolve(), 0, 0];
+  const countAllowedBytes = () => (direction === "up" ? link.maxUpBytes - byteCount : Infinity);
   try {
     for await (let chunk of source) {
       while (chunk.length > 0) {
         while (link.isCut) await sleep(10);
         const rate = link[`${direction}BytesPerS`];
-        const part = chunk.subarray(0, Math.min(chunk.length, Math.ceil(rate / 100)));
+        if (countAllowedBytes() <= 0) throw new Error("the connection has reached maxUpBytes");
+        const part = chunk.subarray(0, Math.min(Math.ceil(rate / 100), countAllowedBytes()));
+        byteCount += part.length;
         chunk = chunk.subarray(part.length);
         if (rate !== Infinity)
           await sleep(

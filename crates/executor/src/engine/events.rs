@@ -8,7 +8,7 @@ use leasehold_protocol::{
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
-use super::ledger::timers::POSTDATED_BLOCKS;
+use super::ledger::timers::{POSTDATED_BLOCKS, REVOKE_RETRY_BLOCKS};
 use super::requests::reads::retry_deferred_reads;
 use super::standby::{Role, Standby};
 use super::state::timer::LedgerClock;
@@ -86,6 +86,7 @@ impl Engine {
                 if self.voters.handle_status(node, &status, now) {
                     self.lease.registration.retry_now();
                     self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
+                    self.resend_revokes();
                     self.programs.modules.restart_read(&mut self.voters, now);
                     self.delegations.schedule.request_demand_report();
                     self.checkpointer.model_reader.forget_request();
@@ -103,6 +104,10 @@ impl Engine {
             }
             LedgerResponse::ReportedUnreachable(numbers) => {
                 numbers.into_iter().for_each(|number| self.unreachable.add_report(number));
+            }
+            LedgerResponse::RevokesPending(numbers) => self.prepare_hand_backs(&numbers),
+            LedgerResponse::HandoverRequested(groups) => {
+                self.update_standby(now, |standby, _| standby.replicas.request_promotions(&groups));
             }
             LedgerResponse::Received { id } => self.handle_upload_answer(node, id, None, now),
             LedgerResponse::Uploaded { id, offset, has_gap } => {
@@ -392,6 +397,9 @@ impl Engine {
     }
 
     fn complete_block(&mut self, height: Height, now: Time) {
+        self.lease.complete_block();
+        self.deadlines.record_block(now);
+        self.relayed_transactions.retain(|entry| height < entry.0 + REVOKE_RETRY_BLOCKS);
         // While renewals are lost too, the lease's expiry decides.
         let round_trip_blocks = self.voters.transfers.uplink.count_round_trip_blocks();
         if !self.lease.is_renewal_overdue(height.saturating_sub(round_trip_blocks))

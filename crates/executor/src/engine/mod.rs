@@ -9,6 +9,7 @@
 //! | `Standby` | The groups that this executor leads, and its replicas of others |
 //! | `UnreachableReports`, `AutomaticRevokes` | The delegations whose writers cannot reach this executor, before and after their revoke |
 //! | `HandBacks` | The progress of each revoked delegation, without which its standby takes over |
+//! | `RevokeDeadlines` | The recent block times, and the automatic revokes that they may force to revert early |
 //! | `Recoveries` | The frozen state of reverted delegations |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels, tokens and presence, and the outputs that wait for a standby |
@@ -20,6 +21,7 @@
 
 mod checkpoints;
 mod clients;
+mod deadlines;
 mod events;
 mod failover;
 mod hand_backs;
@@ -42,7 +44,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_machine::Transition;
 use leasehold_protocol::wire::{ExecutorResponse, LedgerRequest};
-use leasehold_protocol::{ChainId, Error, LeaseId, NodeIndex, SigningKey, Time};
+use leasehold_protocol::{ChainId, Error, Height, LeaseId, NodeIndex, SigningKey, Time};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -52,6 +54,7 @@ use self::clients::channels::Channels;
 use self::clients::connection::Connection;
 pub use self::clients::connection::ConnectionId;
 use self::clients::presence::PresenceContext;
+use self::deadlines::RevokeDeadlines;
 use self::hand_backs::HandBacks;
 use self::ledger::echoes::Echoes;
 use self::ledger::feed::Feed;
@@ -141,6 +144,9 @@ pub struct Engine {
     unreachable: UnreachableReports,
     automatic_revokes: AutomaticRevokes,
     hand_backs: HandBacks,
+    deadlines: RevokeDeadlines,
+    /// Those that a new route gets again, each with the feed's height at its transmission.
+    relayed_transactions: Vec<(Height, Bytes)>,
     recoveries: Recoveries,
     transition: Transition,
     counters: Counters,
@@ -164,6 +170,8 @@ impl Engine {
             unreachable: UnreachableReports::default(),
             automatic_revokes: AutomaticRevokes::default(),
             hand_backs: HandBacks::default(),
+            deadlines: RevokeDeadlines::default(),
+            relayed_transactions: Vec::new(),
             recoveries: Recoveries::default(),
             standby: Standby::default(),
             programs: Programs::new(match config.is_simulated {

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE, MAX_LEASE_TTL_BLOCKS};
 use leasehold_protocol::wire::LedgerRequest;
 use leasehold_protocol::{
@@ -38,6 +39,7 @@ impl Engine {
     pub(super) fn check_writers(&mut self, now: Time) {
         self.revoke_unreachable(now);
         self.withdraw_revokes(now);
+        self.revert_overdue(now);
     }
 
     fn revoke_unreachable(&mut self, now: Time) {
@@ -45,14 +47,17 @@ impl Engine {
             self.unreachable.list_mass_silences(&self.delegations, &self.channels, now);
         // One write revokes all delegations of any other owner.
         delayed_owners.retain(|&owner| self.is_owner_served(owner, now));
-        let Self { unreachable, delegations, channels, feed, .. } = self;
+        let Self { unreachable, delegations, channels, feed, deadlines, .. } = self;
         let indexes = unreachable.check_writers(
-            feed.get_height(),
+            (feed.get_height(), deadlines.get_block_times(now)),
             &delayed_owners,
             delegations,
             channels,
             now,
         );
+        for &index in &indexes {
+            deadlines.insert_revoke(delegations[index].assignment.number, now);
+        }
         self.send_revokes(indexes, "no writer reaches these delegations", true, now);
     }
 
@@ -169,6 +174,11 @@ impl Engine {
         }
         let budget = delegations.get_budget();
         let max_length = get_max_list_length(&budget);
+        // A writer may return before there is a new route, so `resend_revokes` has these decided again.
+        let send: fn(&mut Self, Body, Height) = match is_for_silence {
+            true => |engine, body, height| drop(engine.relay_once(body, height)),
+            false => Self::relay_transaction,
+        };
         for (owner, numbers) in owners {
             let create_list = |numbers| {
                 Body::RevokeUnreachable(UnreachableRevoke { lease, owner, height, numbers })
@@ -176,7 +186,7 @@ impl Engine {
             let is_slow = numbers.len() > max_length && budget.has_slow_lists();
             if is_for_silence && is_slow && !self.is_owner_served(owner, now) {
                 tracing::warn!(%owner, ?numbers, "{cause}; revoking all of their owner");
-                self.relay_transaction(create_list(None), height);
+                send(self, create_list(None), height);
                 continue;
             }
             tracing::warn!(%owner, ?numbers, "{cause}; revoking them");
@@ -186,10 +196,10 @@ impl Engine {
             };
             for NumberRange { first, last, kept } in ranges {
                 let revoke = Body::RevokeRange { lease, owner, height, first, last, kept };
-                self.relay_transaction(revoke, height);
+                send(self, revoke, height);
             }
             for list in singles.chunks(max_length) {
-                self.relay_transaction(create_list(Some(list.into())), height);
+                send(self, create_list(Some(list.into())), height);
             }
         }
     }
@@ -218,8 +228,24 @@ impl Engine {
         selection
     }
 
-    /// `height` is the one that `body` names.
+    /// Follows a change of the route. If the ledger fails after each block, so does every request
+    /// that only a block repeats.
+    pub(super) fn resend_revokes(&mut self) {
+        self.unreachable.repeat_revokes();
+        for (_, encoding) in &self.relayed_transactions {
+            self.voters
+                .send_urgent(|id| LedgerRequest::Relay { id, transaction: encoding.clone() });
+        }
+    }
+
+    /// `height` is the one that `body` names. A new route gets it again.
     pub(super) fn relay_transaction(&mut self, body: Body, height: Height) {
+        let encoding = self.relay_once(body, height);
+        self.relayed_transactions.push((height, encoding));
+    }
+
+    /// Returns the transaction's encoding.
+    fn relay_once(&mut self, body: Body, height: Height) -> Bytes {
         let transaction = Transaction {
             chain_id: self.config.chain_id,
             signer: self.config.key.get_public_key(),
@@ -229,5 +255,6 @@ impl Engine {
         };
         let encoding = transaction.sign(&self.config.key).encoding;
         self.voters.send_urgent(|id| LedgerRequest::Relay { id, transaction: encoding.clone() });
+        encoding
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::revoke_budget::BlockTimes;
 use leasehold_protocol::{
     DelegationNumber, Height, PrincipalId, Time, UNREACHABLE_REPORT_LIFETIME,
     WRITER_SILENCE_TIMEOUT,
@@ -26,9 +27,9 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(1700);
 /// The last pings before one outage are less than this far apart.
 const MAX_MASS_REVOKE_DELAY: Duration = Duration::from_secs(2);
-
-/// After a longer block, three more would not end within P4's 15 s of the silence's start.
-const MAX_REVOKE_BLOCK_TIME: Duration = Duration::from_secs(3);
+/// A final checkpoint that overtook its revoke would move the delegation. An open block takes it at
+/// once, and the revoke only at the seal.
+const FINAL_CHECKPOINT_DELAY: Duration = Duration::from_millis(150);
 
 struct Report {
     expires_at: Time,
@@ -37,6 +38,8 @@ struct Report {
     /// With slow blocks the wait ends at this time, if half of its blocks have passed.
     retry_at: Time,
     is_move_requested: bool,
+    /// When its revoke was first requested.
+    revoke_time: Option<Time>,
 }
 
 impl Report {
@@ -53,10 +56,6 @@ pub(super) struct UnreachableReports {
     decide_at: Time,
     /// The connections whose last input precedes this time have been examined.
     scanned_until: Time,
-    /// The feed's height, and the first check at that height.
-    last_block: (Height, Time),
-    /// The last block took longer than `MAX_REVOKE_BLOCK_TIME`.
-    is_block_slow: bool,
 }
 
 impl UnreachableReports {
@@ -67,6 +66,7 @@ impl UnreachableReports {
             retry_height: Height::ZERO,
             retry_at: Time::ZERO,
             is_move_requested: false,
+            revoke_time: None,
         };
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
@@ -77,6 +77,13 @@ impl UnreachableReports {
 
     pub fn remove_report(&mut self, number: DelegationNumber) {
         self.reports.remove(&number);
+    }
+
+    /// The next check repeats each revoke whose cause persists.
+    pub fn repeat_revokes(&mut self) {
+        let revoked = self.reports.values_mut().filter(|report| report.revoke_time.is_some());
+        revoked.for_each(|report| report.retry_height = Height::ZERO);
+        self.check_time = self.check_time - CHECK_PERIOD;
     }
 
     pub fn get_deadline(&self) -> Time {
@@ -111,16 +118,12 @@ impl UnreachableReports {
     /// already ending, because only a revoke sets a deadline for the final checkpoint.
     pub fn check_writers(
         &mut self,
-        height: Height,
+        (height, block_times): (Height, BlockTimes),
         delayed_owners: &[PrincipalId],
         delegations: &mut Delegations,
         channels: &mut Channels,
         now: Time,
     ) -> Vec<DelegationIndex> {
-        if height > self.last_block.0 {
-            let (last_height, time) = std::mem::replace(&mut self.last_block, (height, now));
-            self.is_block_slow = height == last_height + 1 && now - time > MAX_REVOKE_BLOCK_TIME;
-        }
         if now - std::mem::replace(&mut self.check_time, now) > MAX_CHECK_INTERVAL {
             self.decide_at = now + MAX_CHECK_INTERVAL;
         }
@@ -128,23 +131,26 @@ impl UnreachableReports {
             return Vec::new();
         }
         self.mark_silent_delegations(delegations, channels, now);
-        let mut revoked = Vec::new();
+        let (mut revoked, permits_move) = (Vec::new(), block_times.permits_move());
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
-            if report.is_move_requested
+            if (report.is_move_requested || report.revoke_time.is_some())
                 && let Some(index) = delegations.find_index(number)
             {
                 // An echo ends the discount of the input that follows a gap.
                 channels.poll_confirmed_contact(&delegations[index]);
                 if now - channels.get_writer_contact_time(&delegations[index]) < SUSPICION_TIMEOUT {
-                    report.is_move_requested = false;
-                    delegations.cancel_move(index);
+                    report.revoke_time = None;
+                    if std::mem::take(&mut report.is_move_requested) {
+                        delegations.cancel_move(index);
+                    }
                 }
             }
             if let Some(index) = delegations.find_index(number)
                 && let delegation = &delegations[index]
                 && let contact_time = channels.get_writer_contact_time(delegation)
-                && report.is_retry_due(height, now)
+                && (report.is_retry_due(height, now)
+                    || !(permits_move || report.revoke_time.is_some()))
                 && let silence = now - contact_time.max(delegation.start_time)
                 && silence >= WRITER_SILENCE_TIMEOUT
                 && (silence >= WRITER_SILENCE_TIMEOUT + MAX_MASS_REVOKE_DELAY
@@ -153,18 +159,24 @@ impl UnreachableReports {
             {
                 report.retry_height = height + REVOKE_RETRY_BLOCKS;
                 report.retry_at = now + BLOCK_TIME * REVOKE_RETRY_BLOCKS as u32;
-                if prefers_move(delegation, contact_time)
+                if permits_move
+                    && prefers_move(delegation, contact_time)
                     && !std::mem::replace(&mut report.is_move_requested, true)
                 {
                     delegations.schedule.raise_urgency(index, Urgency::Moved);
                 } else {
                     revoked.push(index);
-                    // Its final checkpoint then follows the revoke within one block.
-                    if self.is_block_slow {
-                        report.is_move_requested = true;
-                        delegations.schedule.raise_urgency(index, Urgency::Moved);
-                    }
+                    report.revoke_time.get_or_insert(now);
                 }
+                delegations.schedule.mark_silent(index);
+            }
+            // The final checkpoint then follows the revoke without waiting for its block.
+            if !permits_move
+                && report.revoke_time.is_some_and(|time| now >= time + FINAL_CHECKPOINT_DELAY)
+                && let Some(index) = delegations.find_index(number)
+                && !std::mem::replace(&mut report.is_move_requested, true)
+            {
+                delegations.schedule.raise_urgency(index, Urgency::Moved);
                 delegations.schedule.mark_silent(index);
             }
             now < report.expires_at

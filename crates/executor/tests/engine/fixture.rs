@@ -275,6 +275,12 @@ impl Fixture {
         self.feed.map(|feed| feed.0)
     }
 
+    /// Returns the feed's request, and the first block that `holds_feed` has kept back.
+    pub fn get_next_feed_block(&self) -> (RequestId, FeedBlock) {
+        let (_, id, lease, height) = self.feed.unwrap();
+        (id, self.blocks[height.0 as usize].to_feed_block(lease))
+    }
+
     fn get_height(&self, node: NodeIndex) -> Height {
         let lagging = self.lagging_voter.filter(|lagging| lagging.0 == node);
         lagging.map_or(self.state.get_height(), |lagging| lagging.1)
@@ -305,6 +311,10 @@ impl Fixture {
         loop {
             while let Some((node, request)) = self.link.poll_request(self.now) {
                 self.handle_request(node, request);
+            }
+            for node in std::mem::take(&mut self.link.closed_voters) {
+                self.feed.take_if(|feed| feed.0 == node);
+                self.engine.handle_ledger_disconnected(node);
             }
             let Some(action) = self.engine.poll_ledger_action() else { break };
             match action {

@@ -276,3 +276,29 @@ fn revokes_an_unreachable_delegation_whose_final_checkpoint_is_late() {
     let end = fixture.get_info(assignment).end.unwrap();
     assert_eq!((end.reason, end.is_reverted), (EndReason::Finished, false));
 }
+
+/// The leader times a revoke from its arrival, which can precede a commit of the same block.
+#[test]
+fn moves_the_self_fence_only_after_the_other_events_of_the_block() {
+    let (mut fixture, _, mut writer) = start_match();
+    fixture.apply(&mut writer, &encode_put(0, b"late")).unwrap();
+    fixture.holds_feed = true;
+    fixture.run_blocks(1);
+    let (id, mut block) = fixture.get_next_feed_block();
+    let height = block.height;
+    assert!(block.events.iter().any(|event| matches!(event, LeaseEvent::Committed { .. })));
+    // They take several slices.
+    block.events.extend(vec![LeaseEvent::Revoked(DelegationNumber(99)); 1000]);
+    let Fixture { mut engine, leader, now, .. } = fixture;
+    let margin = engine.get_status(now).lease_margin;
+    engine.handle_ledger_response(
+        leader,
+        LedgerResponse::FeedBlock { id, block, leader: Some(leader) },
+        now,
+    );
+    while engine.get_status(now).height < height {
+        assert_eq!(engine.get_status(now).lease_margin, margin);
+        engine.run_tasks(now);
+    }
+    assert!(engine.get_status(now).lease_margin > margin);
+}

@@ -30,6 +30,11 @@ pub struct Link {
     pub max_bulk_response_count: Option<usize>,
     /// A request that a partition drops blocks its connection, as if every retransmission were lost.
     pub loses_retransmissions: bool,
+    /// A connection is closed at the request that exceeds this many bytes.
+    pub max_connection_bytes: Option<usize>,
+    /// The voters whose connection has been closed so, until the fixture reports that.
+    pub closed_voters: Vec<NodeIndex>,
+    request_bytes: BTreeMap<NodeIndex, usize>,
     bulk_response_counts: BTreeMap<NodeIndex, usize>,
     blocked_responders: BTreeSet<NodeIndex>,
     blocked_voters: BTreeSet<NodeIndex>,
@@ -59,6 +64,13 @@ impl Link {
         };
         if self.max_upload_offset.is_some_and(|max_offset| end_offset > max_offset) {
             self.blocked_voters.insert(node);
+        }
+        let request_bytes = self.request_bytes.entry(node).or_default();
+        *request_bytes += byte_count;
+        if self.max_connection_bytes.is_some_and(|max_bytes| *request_bytes > max_bytes)
+            && self.blocked_voters.insert(node)
+        {
+            self.closed_voters.push(node);
         }
         if !self.blocked_voters.contains(&node) {
             let seconds = self.bytes_per_s.map_or(0.0, |rate| byte_count as f64 / rate);
@@ -90,6 +102,7 @@ impl Link {
 
     pub fn reset_connection(&mut self, node: NodeIndex, now: Time) {
         self.blocked_responders.remove(&node);
+        self.request_bytes.remove(&node);
         self.bulk_response_counts.remove(&node);
         self.segment_limits.remove(&node);
         self.blocked_voters.remove(&node);

@@ -80,6 +80,30 @@ fn separates_the_checkpoints_that_pass_from_those_that_do_not() {
     check_partial_path(1100, (20, 200), (3, 400_000), 50);
 }
 
+/// Bug 339.
+#[test]
+fn commits_both_matches_on_a_path_that_closes_each_connection_after_some_bytes() {
+    for max_bytes in [4000, 16_000, 50_000] {
+        let mut fixture = Fixture::new();
+        let [mut small, mut large] =
+            ["small", "large"].map(|name| Match::start(&mut fixture, name));
+        fixture.link.max_connection_bytes = Some(max_bytes);
+        large.write_bytes(&mut fixture, 200_000);
+        for step in 0..MAX_UPLOAD_STALL_BLOCKS * 2 {
+            small.write_bytes(&mut fixture, 8);
+            run_block_on_demand(&mut fixture);
+            let lag_blocks = small.count_uncommitted(&fixture);
+            assert!(lag_blocks <= 8, "{max_bytes} bytes: {lag_blocks} at block {step}");
+        }
+        let revoke_height = fixture.get_info(large.assignment).revoke_height;
+        assert_eq!(
+            (revoke_height, large.count_uncommitted(&fixture)),
+            (None, 0),
+            "{max_bytes} bytes"
+        );
+    }
+}
+
 #[test]
 fn commits_soon_after_the_path_has_recovered() {
     for bytes_per_s in RATES {

@@ -1,20 +1,24 @@
 //! Decides when the expiries that the state permits go into a block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeToInclusive;
 use std::time::Duration;
 
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
+use leasehold_protocol::revoke_budget::BlockTimes;
 use leasehold_protocol::{
-    Body, Expiry, Height, LeaseId, LeaseInfo, SignedTransaction, Time, TransactionKind,
+    Body, Expiry, GroupAction, Height, LeaseId, LeaseInfo, SignedTransaction, Time, TransactionKind,
 };
 
-use super::revoke_timer::RevokeTimer;
+use super::revoke_timer::{Instant, RevokeTimer};
 use crate::{Command, Liveness};
 
-/// An election uses up a revoke's time, so a new leader gives executors this long for the final checkpoints.
-/// An automatic revoke has no such margin within P4's 15 s, and its revert is recoverable.
+/// An election uses up a revoke's time, so a new leader gives executors this long for the final checkpoints,
+/// as far as P4's 15 s allow. An automatic revoke has no such margin, and its revert is recoverable.
 const FINAL_REVOKE_GRACE_TIME: Duration = Duration::from_secs(3);
+/// A healthy primary returns a revoked delegation within this many blocks.
+const MIN_INHERITED_BLOCKS: u64 = 2;
 
 /// Lives for one term of leadership.
 pub(super) struct ExpiryPolicy {
@@ -24,30 +28,36 @@ pub(super) struct ExpiryPolicy {
     reclaim_progress: Option<(usize, Height)>,
     liveness: Liveness,
     first_open_time: Option<Time>,
-    open_time: Time,
+    /// That of the open block. It decides which timed expiries the block has.
+    opening: Instant,
     /// For each lease, a time after the arrival of its registration and of all its commits, also
     /// of those that earlier leaders received.
     arrival_times: BTreeMap<LeaseId, Time>,
     revokes: RevokeTimer,
+    /// Both executors of each group whose promotion has arrived since the last seal.
+    promoting_leases: BTreeSet<LeaseId>,
 }
 
 impl ExpiryPolicy {
     pub fn new(liveness: Liveness) -> Self {
-        let (open_time, arrival_times) = (Time::ZERO, BTreeMap::new());
-        let revokes = RevokeTimer::default();
         Self {
             block_count: 0,
             reclaim_progress: None,
             first_open_time: None,
             liveness,
-            open_time,
-            arrival_times,
-            revokes,
+            opening: Instant::default(),
+            arrival_times: BTreeMap::new(),
+            revokes: RevokeTimer::default(),
+            promoting_leases: BTreeSet::new(),
         }
     }
 
+    fn read_clocks(&self, now: Time) -> Instant {
+        Instant { time: now, clock: self.liveness.lock_monitor().get_clock() }
+    }
+
     /// Notes the arrival of a revoke, or a sign of life of the executor that sent `command`.
-    pub fn observe_command(&mut self, now: Time, command: &Command) {
+    pub fn observe_command(&mut self, now: Time, state: &State, command: &Command) {
         if let Command::Demand { lease, .. }
         | Command::Commit { lease, .. }
         | Command::Upload { lease, .. } = *command
@@ -58,26 +68,61 @@ impl ExpiryPolicy {
             self.arrival_times.insert(lease, now);
         }
         match command {
-            Command::Demand { lease, demand, .. } => {
-                self.revokes.record_demand(*lease, demand.height)
+            Command::Commit { lease, transaction, .. }
+                if let Body::Reconfigure { changes, .. } = &transaction.transaction.body =>
+            {
+                for change in changes.iter().filter(|change| change.action == GroupAction::Promote)
+                {
+                    let group = state.find_group(change.group);
+                    if let Some(group) = group.filter(|group| group.standby == Some(*lease)) {
+                        self.promoting_leases.extend([group.primary, *lease]);
+                    }
+                }
             }
             Command::Submit { transaction, .. }
                 if transaction.transaction.body.get_kind() == TransactionKind::Revoke =>
             {
-                self.revokes.record_revoke(self.liveness.lock_monitor().get_clock());
+                self.revokes.record_revoke(self.read_clocks(now));
             }
             _ => {}
         }
     }
 
     /// `state` is that of the block.
-    pub fn record_seal(&mut self, state: &State) {
-        self.revokes.record_seal(state, self.liveness.lock_monitor().get_clock());
+    pub fn record_seal(&mut self, now: Time, state: &State) {
+        let ttl = state.get_parameters().get_lease_ttl();
+        self.revokes.record_seal(state.get_height(), ttl, self.read_clocks(now));
+        self.promoting_leases.clear();
+    }
+
+    pub fn get_block_times(&self, state: &State) -> BlockTimes {
+        self.liveness.lock_monitor().get_block_times(state.get_parameters().get_lease_ttl())
+    }
+
+    /// Returns the heights of the revokes that are old enough for their standby to take over, and the
+    /// greatest of those that are too old. `state` is that of the last sealed block, and the revokes
+    /// that have arrived since have the next height.
+    pub fn find_handover_heights(
+        &self,
+        now: Time,
+        state: &State,
+    ) -> (RangeToInclusive<Height>, Height) {
+        let (ttl, now) = (state.get_parameters().get_lease_ttl(), self.read_clocks(now));
+        let times = self.get_block_times(state);
+        let min_age = times.get_handover_age(ttl);
+        // The primary of an earlier term's revoke may have been looking for the leader meanwhile.
+        let inherited_height = (self.liveness.lock_monitor().find_published_height(min_age, ttl))
+            .min(state.get_height().saturating_sub(MIN_INHERITED_BLOCKS));
+        let max_height = match self.revokes.find_unsealed_age(now) {
+            Some(age) if age >= min_age => state.get_height() + 1,
+            _ => self.revokes.find_height(min_age, now).max(inherited_height),
+        };
+        (..=max_height, self.revokes.find_height(ttl + times.get_promotion_extension(), now))
     }
 
     /// `state` is the published one.
     pub fn begin_block(&mut self, now: Time, state: &State) {
-        self.open_time = now;
+        self.opening = self.read_clocks(now);
         self.first_open_time.get_or_insert(now);
         self.arrival_times.retain(|&lease, _| !state.has_lease_ended(lease));
         for lease in state.iterate_leases() {
@@ -104,16 +149,36 @@ impl ExpiryPolicy {
             });
         }
         expiries.extend(self.list_timed_expiries(state, grace_blocks));
-        let monitor = self.liveness.lock_monitor();
-        let (elapsed_height, clock) = (monitor.get_elapsed_height(), monitor.get_clock());
+        expiries.extend(self.list_timed_revokes(state));
+        expiries
+    }
+
+    /// The self-fence moves only in feed order, so an executor that has not seen a revoke has
+    /// passed its fence at either kind of deadline.
+    fn list_timed_revokes(&self, state: &State) -> Vec<SignedTransaction> {
+        let (ttl, monitor) = (state.get_parameters().get_lease_ttl(), self.liveness.lock_monitor());
+        let (times, elapsed_height) = (monitor.get_block_times(ttl), monitor.get_elapsed_height());
+        let find_due_height = |extension: Duration| {
+            let published_height = match extension {
+                Duration::ZERO => elapsed_height,
+                _ => elapsed_height.min(monitor.find_published_height(ttl + extension, ttl)),
+            };
+            published_height.max(self.revokes.find_height(ttl + extension, self.opening))
+        };
+        let is_new_leader = (self.first_open_time)
+            .is_none_or(|time| self.opening.time - time < FINAL_REVOKE_GRACE_TIME);
+        let extension = if is_new_leader { times.get_election_extension() } else { Duration::ZERO };
+        let [automatic_height, final_height, promoted_height] =
+            [Duration::ZERO, extension, extension.max(times.get_promotion_extension())]
+                .map(find_due_height);
         drop(monitor);
-        let due_height = self.revokes.find_due_height(state, clock);
-        let spares_final =
-            self.first_open_time.is_none_or(|time| self.open_time - time < FINAL_REVOKE_GRACE_TIME);
-        // The self-fence moves only in feed order, so an executor that has not seen a revoke at the
-        // elapsed height has passed its fence.
-        expiries.extend(state.list_timed_revokes(spares_final, |lease| {
-            elapsed_height.max(due_height.min(self.revokes.get_processed_height(lease)))
+        let get_final_height = |lease| match self.promoting_leases.contains(&lease) {
+            true => promoted_height,
+            false => final_height,
+        };
+        let mut expiries = state.list_timed_revokes(false, get_final_height);
+        expiries.extend(state.list_timed_revokes(true, |lease| {
+            if get_final_height(lease) < automatic_height { automatic_height } else { Height::ZERO }
         }));
         expiries
     }
@@ -126,7 +191,7 @@ impl ExpiryPolicy {
         let has_fence_passed = |info: &LeaseInfo| {
             let arrival_time = self.arrival_times.get(&info.id);
             info.renewal_height <= monitor.get_elapsed_height()
-                || arrival_time.is_some_and(|&time| self.open_time - time >= ttl)
+                || arrival_time.is_some_and(|&time| self.opening.time - time >= ttl)
         };
         let infos = state.iterate_leases().map(|lease| &lease.info);
         let due = infos.filter(|info| {

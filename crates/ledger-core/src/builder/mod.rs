@@ -9,6 +9,7 @@
 mod commit_queue;
 mod expiries;
 mod fair_queue;
+mod hand_backs;
 mod leases;
 mod revoke_timer;
 mod shares;
@@ -21,11 +22,12 @@ use std::time::Duration;
 use commit_queue::{CommitKind, CommitQueue, QueuedCommit};
 use expiries::ExpiryPolicy;
 use fair_queue::FairQueue;
+use hand_backs::HandBacks;
 use leasehold_ledger_state::{PendingBlock, State};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{
     Block, Body, Demand, Error, LeaseId, Parameters, Part, PrincipalId, Receipt, SignedTransaction,
-    StateHash, Time, TransactionId,
+    StateHash, Time, TransactionId, TransactionKind,
 };
 pub use work_meter::CpuClock;
 use work_meter::{QueuedTransaction, WorkMeter};
@@ -158,6 +160,7 @@ pub(crate) struct Builder {
     /// A moving average of the writes per block of the commits that missed their seal.
     average_late_writes: f64,
     expiries: ExpiryPolicy,
+    hand_backs: HandBacks,
 }
 
 impl Builder {
@@ -176,6 +179,7 @@ impl Builder {
             backlog_writes: 0,
             average_late_writes: 0.0,
             expiries: ExpiryPolicy::new(view.liveness.clone()),
+            hand_backs: HandBacks::default(),
         }
     }
 
@@ -219,9 +223,19 @@ impl Builder {
             return vec![(transaction.id, Err(Error::Invalid(message)))];
         };
         let write_count = self.parameters.budget.count_writes(footprint);
+        let id = transaction.id;
+        let is_revoke =
+            matches!(body.get_kind(), TransactionKind::Revoke | TransactionKind::ReportUnreachable);
+        let revoke = is_revoke.then(|| body.clone());
         let queued = QueuedTransaction { signed: transaction, ticket };
-        let rejected = queue.push_item(now, principal, write_count, queued).into_iter();
+        let rejected = queue.push_item(now, principal, write_count, queued);
+        if let Some(body) =
+            revoke.filter(|_| rejected.iter().all(|other| other.item.signed.id != id))
+        {
+            self.hand_backs.record_submission(principal, &body);
+        }
         rejected
+            .into_iter()
             .map(|rejected| {
                 let reason = format!("the queue of the {} class is full", class.get_name());
                 let retry_after_ms = rejected.retry_delay.as_millis() as u32;
@@ -263,11 +277,12 @@ impl Builder {
         connection: ConnectionId,
         demand: Demand,
     ) {
+        self.hand_backs.record_demand(lease, &demand);
         self.credits.record_demand(now, lease, connection, demand);
     }
 
-    pub fn observe_command(&mut self, now: Time, command: &Command) {
-        self.expiries.observe_command(now, command);
+    pub fn observe_command(&mut self, now: Time, state: &State, command: &Command) {
+        self.expiries.observe_command(now, state, command);
     }
 
     /// Returns the connection of the lease's last demand, unless that is old.
@@ -322,6 +337,8 @@ impl Builder {
         // The other half of the spare writes is for a burst of transactions before the seal.
         let credits =
             self.credits.issue_credits(state.get_height() + 1, block.get_free_writes() / 2);
+        let block_writes = self.parameters.budget.get_block_writes();
+        self.hand_backs.begin_block(block_writes, |lease| self.credits.get_reserved_credit(lease));
         (block, credits)
     }
 
@@ -352,7 +369,8 @@ impl Builder {
                 self.deficits[*class] = 0;
             }
         }
-        self.expiries.record_seal(block.pending.get_state());
+        self.expiries.record_seal(now, block.pending.get_state());
+        self.hand_backs.record_seal(block.pending.get_state());
         self.credits.record_savings(block.saved_writes, block.commit_count);
         self.backlog_writes = self.commits.get_write_count();
         let (unused_writes, backlog_writes) = (block.get_free_writes(), self.backlog_writes);

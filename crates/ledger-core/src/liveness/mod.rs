@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clock::ConnectedClock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_LEASE_TTL_BLOCKS, VOTER_COUNT};
+use leasehold_protocol::revoke_budget::{BlockTimes, MAX_BLOCK_TIME, RECENT_BLOCK_COUNT};
 use leasehold_protocol::wire::{ProbeKey, decode_value, encode_value};
 use leasehold_protocol::{Height, LeaseId, NodeIndex, Time};
 use probes::Prober;
@@ -73,6 +74,7 @@ impl Liveness {
             clock: ConnectedClock::new(),
             contacts: BTreeMap::new(),
             publications: VecDeque::new(),
+            elapsed: VecDeque::new(),
             elapsed_height: Height::ZERO,
             prober: Prober::default(),
             recorder: Recorder::default(),
@@ -92,8 +94,10 @@ pub struct LivenessMonitor {
     node: NodeIndex,
     clock: ConnectedClock,
     contacts: BTreeMap<LeaseId, Duration>,
-    /// Ascending, and above `elapsed_height`.
+    /// Ascending. Their TTL has not passed.
     publications: VecDeque<Publication>,
+    /// The last ones that have left `publications`.
+    elapsed: VecDeque<Publication>,
     elapsed_height: Height,
     prober: Prober,
     recorder: Recorder,
@@ -130,7 +134,7 @@ impl LivenessMonitor {
         LivenessOutput {
             gossip: Some(encode_value(&self.create_gossip(now)).into()),
             probes: self.prober.take_due_probes(now, view, (clock, self.clock.pause_count)),
-            record: self.take_due_record(now),
+            record: self.take_due_record(now, &view.state),
         }
     }
 
@@ -145,6 +149,12 @@ impl LivenessMonitor {
             |first: &mut Publication| now >= first.end_time && clock >= first.end_clock;
         while let Some(publication) = self.publications.pop_front_if(has_elapsed) {
             self.elapsed_height = self.elapsed_height.max(publication.height);
+            self.elapsed.push_back(publication);
+        }
+        while self.elapsed.len() > RECENT_BLOCK_COUNT
+            && self.elapsed[0].end_clock + 2 * MAX_BLOCK_TIME <= clock
+        {
+            self.elapsed.pop_front();
         }
     }
 
@@ -221,6 +231,24 @@ impl LivenessMonitor {
     /// monotonic clock and on the connected clock. No commit up to it still holds off a self-fence.
     pub(crate) fn get_elapsed_height(&self) -> Height {
         self.elapsed_height
+    }
+
+    /// Returns the greatest height that this voter has had published for `min_age` of the connected clock.
+    pub(crate) fn find_published_height(&self, min_age: Duration, ttl: Duration) -> Height {
+        let is_recent = |entry: &&Publication| entry.end_clock + min_age > self.get_clock() + ttl;
+        let first_recent = self.iterate_publications().find(is_recent);
+        first_recent.map_or(Height::MAX, |entry| entry.height - 1)
+    }
+
+    /// They are measured on the connected clock, also across elections and restarts.
+    pub(crate) fn get_block_times(&self, ttl: Duration) -> BlockTimes {
+        let compute_age =
+            |entry: &Publication| (self.get_clock() + ttl).saturating_sub(entry.end_clock);
+        BlockTimes::from_ages(self.iterate_publications().rev().map(compute_age))
+    }
+
+    fn iterate_publications(&self) -> impl DoubleEndedIterator<Item = &Publication> {
+        self.elapsed.iter().chain(&self.publications)
     }
 }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use leasehold_ledger_state::State;
 use leasehold_protocol::wire::{decode_value, encode_value};
 use leasehold_protocol::{Height, LeaseId, Time};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use super::{ConnectedClock, LivenessMonitor, Publication};
 pub const LIVENESS_RECORD_VERSION: u8 = 1;
 /// A healthy executor's contact is more recent, so a voter writes no record in the steady state.
 const MIN_RECORDED_SILENCE: Duration = Duration::from_secs(2);
+/// A healthy executor returns a revoked delegation in fewer blocks.
+const MIN_RECORDED_REVOKE_BLOCKS: u64 = 3;
 /// Another outage is likely after a start, and must not lose a shorter silence each time.
 const RECORDED_TIME_AFTER_START: Duration = Duration::from_secs(10);
 
@@ -61,16 +64,18 @@ impl LivenessMonitor {
         }
     }
 
-    pub(super) fn take_due_record(&mut self, now: Time) -> Option<Bytes> {
+    pub(super) fn take_due_record(&mut self, now: Time, state: &State) -> Option<Bytes> {
         let clock = self.clock.get_reading();
         let is_new = now < *self.recorder.start_time.get_or_insert(now) + RECORDED_TIME_AFTER_START;
         let is_needed = (self.contacts.values())
-            .any(|&contact| is_new || clock - contact >= MIN_RECORDED_SILENCE);
+            .any(|&contact| is_new || clock - contact >= MIN_RECORDED_SILENCE)
+            || (state.find_first_revoke_height())
+                .is_some_and(|height| height + MIN_RECORDED_REVOKE_BLOCKS <= state.get_height());
         let recorded_clock = is_needed.then_some(clock);
         if std::mem::replace(&mut self.recorder.recorded_clock, recorded_clock) == recorded_clock {
             return None;
         }
-        let publications = self.publications.iter().map(|publication| {
+        let publications = self.iterate_publications().map(|publication| {
             let Publication { height, end_time, end_clock } = *publication;
             (height, round_up_to_ms(end_time - now), round_up_to_ms(end_clock))
         });

@@ -320,6 +320,8 @@ impl Node {
             LedgerResponse::ReportedUnreachable(_) => "reported_unreachable",
             LedgerResponse::PublicAddresses(_) => "public_addresses",
             LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
+            LedgerResponse::RevokesPending(_) => "revokes",
+            LedgerResponse::HandoverRequested(_) => "handover",
         };
         self.take_responses(connection).into_iter().map(get_kind).collect()
     }
@@ -351,7 +353,7 @@ impl Node {
         self.now = self.now.max(end_time);
     }
 
-    fn fire_timer(&mut self) {
+    pub fn fire_timer(&mut self) {
         self.advance_to(self.sequencer.get_deadline().expect("the node builds a block"));
         self.sequencer.handle_timeout(self.now, self.now.as_nanos() / 1_000_000);
         self.dispatch_outputs();

@@ -462,7 +462,9 @@ fn new_leader_gives_an_owners_revoke_three_more_seconds() {
 fn ends_a_revoke_by_time_and_counts_no_outage() {
     for revokers in [&[EXECUTOR][..], &[ALICE], &[EXECUTOR, ALICE]] {
         let (_, delay) = measure_revoke(revokers, |node| run_for(node, 2000));
-        assert!((TTL..TTL + Duration::from_millis(2300)).contains(&delay), "{delay:?}");
+        // The first revoke arrived one block before each revoker's was published.
+        let age = delay + BLOCK_TIME * revokers.len() as u32;
+        assert!(age >= TTL && delay < TTL + Duration::from_millis(2300), "{delay:?}");
     }
     assert_eq!(measure_revoke(&[ALICE], |_| {}).0, 15);
     assert_eq!(measure_revoke(&[ALICE], |node| node.now += Duration::from_secs(60)).0, 15);
@@ -470,41 +472,56 @@ fn ends_a_revoke_by_time_and_counts_no_outage() {
     assert_eq!(measure_revoke(&[EXECUTOR], |node| node.now += Duration::from_secs(60)).0, 15);
 }
 
-/// Returns the times from an owner's revoke, which just misses a block, and from its publication to
-/// the publication of its revert. The executor renews its lease, and sends no final checkpoint.
-fn measure_slow_revoke(commit_ms: u64, reports_height: bool) -> [Duration; 2] {
+/// Returns the times from an owner's revoke, which just misses a block, to the seal and to the
+/// publication of its revert. The executor renews its lease, and never shows that it has seen the revoke.
+fn measure_slow_revoke(commit_times_ms: &[u64]) -> [Duration; 2] {
     let (mut node, lease) = start_cluster();
-    let number = DelegationNumber(1);
+    let (number, mut commit_times) = (DelegationNumber(1), commit_times_ms.iter().copied().cycle());
     node.submit_body(ALICE, create_delegate("match"));
     node.seal_block();
     node.submit_body(ALICE, Body::Revoke(vec![number]));
-    let request_time = node.now;
-    run_for(&mut node, commit_ms);
+    let (request_time, mut seal_time) = (node.now, node.now);
+    run_for(&mut node, commit_times.next().unwrap());
     node.commit_log();
-    let mut publication_time = None;
     while node.get_view().state.is_active(number) {
-        let height = if reports_height { node.get_view().get_height() } else { Height::ZERO };
-        node.send_request(EXECUTOR, LedgerRequest::Demand(Demand { height, ..Demand::default() }));
         node.send_renewal(lease);
-        assert!(run_slow_block(&mut node, lease, commit_ms));
-        publication_time.get_or_insert(node.now);
+        assert!(run_delayed_block(&mut node, lease, |node| {
+            seal_time = node.now;
+            run_for(node, commit_times.next().unwrap());
+        }));
     }
-    [request_time, publication_time.unwrap()].map(|time| node.now - time)
+    [seal_time, node.now].map(|time| time - request_time)
 }
 
-/// Bug 61.
+/// Bugs 61 and 342. The self-fence of an executor that has missed the revoke ends within that TTL.
 #[test]
-fn ends_a_revoke_within_15_s_of_its_arrival_with_blocks_of_up_to_4500_ms() {
-    for block_ms in (500..=4500).step_by(250) {
-        let [delay, _] = measure_slow_revoke(block_ms - BUILD_MS, true);
-        assert!((TTL..=MAX_LOCKED_TIME).contains(&delay), "{delay:?} with blocks of {block_ms} ms");
+fn ends_a_revoke_between_a_ttl_and_15_s_after_its_arrival_with_blocks_of_up_to_4500_ms() {
+    for slow_ms in (500..=4500).step_by(250).map(|block_ms| block_ms - BUILD_MS) {
+        let max_ms = 4500 - BUILD_MS;
+        for pattern in
+            [&[slow_ms][..], &[slow_ms, 0], &[0, 0, slow_ms], &[slow_ms, 1000, max_ms, max_ms]]
+        {
+            let [seal_delay, delay] = measure_slow_revoke(pattern);
+            assert!(
+                seal_delay >= TTL,
+                "sealed after {seal_delay:?} with commits of {pattern:?} ms"
+            );
+            assert!(delay <= MAX_LOCKED_TIME, "{delay:?} with commits of {pattern:?} ms");
+        }
     }
 }
 
+/// Bug 342.
 #[test]
-fn ends_no_revoke_before_the_self_fence_of_an_executor_that_has_not_reported_its_block() {
-    let [_, delay] = measure_slow_revoke(4000, false);
-    assert!(delay >= TTL + Duration::from_millis(4000), "{delay:?}");
+fn repeated_elections_do_not_extend_an_owners_revoke_beyond_15_s() {
+    let (_, delay) = measure_revoke(&[ALICE], |node| {
+        node.commit_log();
+        node.deliver_event(Event::Following { leader: None });
+        run_for(node, 1200);
+        node.win_election();
+    });
+    // Two such blocks can precede the revoke's publication.
+    assert!((TTL..MAX_LOCKED_TIME - Duration::from_millis(3200)).contains(&delay), "{delay:?}");
 }
 
 #[test]

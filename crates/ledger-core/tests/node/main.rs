@@ -4,6 +4,7 @@ mod agreement;
 mod bundles;
 mod fixture;
 mod forwarding;
+mod hand_backs;
 mod leases;
 mod liveness;
 mod metering;

@@ -273,7 +273,7 @@ impl PendingBlock {
         self.revert_overdue(lease, owner, if others.is_empty() { withdrawn } else { others })
     }
 
-    fn revert_overdue(
+    pub(super) fn revert_overdue(
         &mut self,
         lease: LeaseId,
         owner: PrincipalId,

@@ -367,6 +367,9 @@ impl PendingBlock {
             Body::RevokeLease(lease) => self.apply_revoke_lease(signer, *lease),
             Body::ReportUnreachable(report) => self.apply_unreachable_report(signer, report),
             Body::RevokeUnreachable(revoke) => self.apply_unreachable_revoke(revoke),
+            Body::RevertUnreachable { lease, owner, height, numbers } => {
+                self.apply_unreachable_revert(*lease, *owner, *height, numbers)
+            }
             Body::WithdrawRevokes(withdrawal) => self.apply_revoke_withdrawal(withdrawal),
             Body::RevokeRange { lease, owner, height, first, last, kept } => {
                 self.apply_range_revoke(*lease, *owner, *height, *first..=*last, kept)

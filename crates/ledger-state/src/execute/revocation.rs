@@ -1,7 +1,8 @@
 //! The start of a revoke, its author, and the withdrawal of an automatic one.
 
 use leasehold_protocol::{
-    DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId, NumberSelection, RevokeWithdrawal,
+    DelegationNumber, Effect, Error, Height, LeaseEvent, LeaseId, NumberSelection, PrincipalId,
+    RevokeWithdrawal,
 };
 
 use super::PendingBlock;
@@ -30,6 +31,37 @@ impl State {
         let is_automatic = self.maps.indexes.is_automatic(number);
         let author = if is_automatic { RevokeAuthor::Executor } else { RevokeAuthor::Principal };
         Some(Revoke { height, author })
+    }
+
+    /// Returns the height of the oldest pending revoke.
+    pub fn find_first_revoke_height(&self) -> Option<Height> {
+        self.maps.indexes.iterate_first_revocations().map(|(_, _, height)| height).min()
+    }
+
+    /// Yields the pending revokes of owners and administrators, without those of a withdrawn permission.
+    pub fn iterate_final_revokes(&self) -> impl Iterator<Item = (DelegationNumber, Height)> {
+        let indexes = &self.maps.indexes;
+        (indexes.iterate_first_revocations())
+            .flat_map(|(lease, owner, _)| indexes.iterate_revoked(lease, owner))
+            .filter(|&(_, number)| !indexes.is_automatic(number) && !indexes.is_withdrawn(number))
+            .map(|(height, number)| (number, height))
+    }
+
+    /// Yields the active delegations of `owner` on `lease` that are not revoked.
+    pub fn iterate_unrevoked(
+        &self,
+        lease: LeaseId,
+        owner: PrincipalId,
+    ) -> impl Iterator<Item = DelegationNumber> {
+        self.maps.indexes.iterate_unrevoked(lease, owner)
+    }
+
+    /// Whether the delegation is active, and `signer` is its owner or an administrator.
+    pub fn may_revoke(&self, signer: PrincipalId, number: DelegationNumber) -> bool {
+        self.find_delegation(number).is_some_and(|row| {
+            row.is_active()
+                && (row.lineage.owner == signer || self.is_administering(signer, number))
+        })
     }
 }
 

@@ -70,6 +70,25 @@ impl PendingBlock {
         self.revoke_assignments(assignments)
     }
 
+    pub(super) fn apply_unreachable_revert(
+        &mut self,
+        lease: LeaseId,
+        owner: PrincipalId,
+        height: Height,
+        numbers: &[DelegationNumber],
+    ) -> Result<Effect, Error> {
+        let mut numbers = numbers.to_vec();
+        numbers.retain(|&number| {
+            self.find_active_row(owner, number).is_ok_and(|row| {
+                row.assignment.lease == lease && row.assignment.start_height <= height
+            }) && !self.is_promoted_after(number, height)
+                && (self.state.find_revoke(number))
+                    .is_none_or(|revoke| revoke.author == RevokeAuthor::Executor)
+        });
+        numbers.iter().for_each(|&number| self.start_revocation(number, RevokeAuthor::Executor));
+        self.revert_overdue(lease, owner, numbers).map(|()| Effect::Done)
+    }
+
     pub(super) fn apply_range_revoke(
         &mut self,
         lease: LeaseId,

@@ -142,6 +142,7 @@ impl<'a> Exposure<'a> {
             | Body::ReportUnreachable(_)
             | Body::RevokeUnreachable(_)
             | Body::RevokeRange { .. }
+            | Body::RevertUnreachable { .. }
             | Body::WithdrawRevokes(_)
             | Body::DeclineRecoveries { .. }
             | Body::Close(_)

@@ -196,11 +196,12 @@ impl RequestGenerator {
                 let (owner, height) = (info.owner, self.ledger.get_height());
                 let (first, last) = (DelegationNumber(0), DelegationNumber(u64::MAX));
                 let selection = NumberSelection::Range(NumberRange { first, last, kept: vec![] });
-                match self.random.random() {
-                    true => {
+                match self.random.random_range(0..5) {
+                    0 => Body::RevertUnreachable { lease, owner, height, numbers: vec![number] },
+                    1 | 2 => {
                         Body::WithdrawRevokes(RevokeWithdrawal { lease, owner, height, selection })
                     }
-                    false => Body::RevokeUnreachable(UnreachableRevoke {
+                    _ => Body::RevokeUnreachable(UnreachableRevoke {
                         lease,
                         owner,
                         height,

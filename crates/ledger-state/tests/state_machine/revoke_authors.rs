@@ -93,3 +93,38 @@ fn range_withdrawal_omits_kept_final_and_outside_delegations() {
     ledger.submit(EXECUTOR, body).unwrap();
     assert_eq!(ledger.get_events(lease), [first, last].map(LeaseEvent::RevokeWithdrawn));
 }
+
+#[test]
+fn executor_reverts_its_delegation_at_once_unless_that_has_a_final_revoke() {
+    for author in [None, Some(RevokeAuthor::Executor), Some(RevokeAuthor::Principal)] {
+        let (mut ledger, first @ Assignment { lease, number, .. }) = Ledger::with_delegation();
+        match author {
+            Some(RevokeAuthor::Executor) => _ = revoke_automatically(&mut ledger, first),
+            Some(RevokeAuthor::Principal) => {
+                _ = ledger.submit_batch(OWNER, Body::Revoke(vec![number]))
+            }
+            None => {}
+        }
+        let create_revert =
+            |owner, height| Body::RevertUnreachable { lease, owner, height, numbers: vec![number] };
+        let revert = create_revert(OWNER_ID, first.start_height);
+        for signer in [OWNER, SECOND_EXECUTOR] {
+            assert_matches!(ledger.submit(signer, revert.clone()), Err(Error::Unauthorized(_)));
+        }
+        for body in [
+            create_revert(OTHER_OWNER_ID, first.start_height),
+            create_revert(OWNER_ID, first.start_height - 1),
+        ] {
+            assert_matches!(ledger.submit(EXECUTOR, body), Err(Error::Invalid(_)));
+        }
+        let result = ledger.submit(EXECUTOR, revert);
+        if author == Some(RevokeAuthor::Principal) {
+            assert!(result.is_err() && ledger.state.is_revoked(number));
+        } else {
+            assert_eq!(
+                ledger.get_end(number),
+                (true, EndReason::Revoked, Continuation::Recoverable)
+            );
+        }
+    }
+}

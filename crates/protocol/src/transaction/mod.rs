@@ -136,6 +136,15 @@ pub enum Body {
         slot: crate::SlotIndex,
         generation: crate::SlotGeneration,
     },
+    /// As an [`UnreachableRevoke`] whose deadline has passed. The executor has stopped these
+    /// delegations for good. One with a final revoke keeps its deadline.
+    RevertUnreachable {
+        lease: LeaseId,
+        owner: crate::PrincipalId,
+        /// Delegations that started or were promoted after this block are not reverted.
+        height: Height,
+        numbers: Vec<DelegationNumber>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -290,6 +299,7 @@ impl Body {
             Self::Commit(Commit { lease, .. })
             | Self::RevokeUnreachable(UnreachableRevoke { lease, .. })
             | Self::RevokeRange { lease, .. }
+            | Self::RevertUnreachable { lease, .. }
             | Self::WithdrawRevokes(crate::RevokeWithdrawal { lease, .. })
             | Self::DeclineRecoveries { lease, .. }
             | Self::Reconfigure { lease, .. } => Some(*lease),
@@ -315,6 +325,7 @@ impl Body {
             Self::Revoke(_)
             | Self::RevokeLease(_)
             | Self::RevokeUnreachable(_)
+            | Self::RevertUnreachable { .. }
             | Self::RevokeRange { .. } => TransactionKind::Revoke,
             Self::WithdrawRevokes(_) => TransactionKind::WithdrawRevoke,
             Self::DeclineRecoveries { .. } => TransactionKind::DeclineRecoveries,
@@ -362,6 +373,7 @@ impl Body {
             | Self::Resume { delegations, .. }
             | Self::ReplaceProgram { delegations, .. }
             | Self::DeclineRecoveries { numbers: delegations, .. }
+            | Self::RevertUnreachable { numbers: delegations, .. }
             | Self::Expire(Expiry::Reassign(delegations))
             | Self::Close(delegations) => delegations.len(),
             Self::Commit(Commit { checkpoints, .. }) => {

@@ -234,6 +234,10 @@ pub enum LedgerResponse {
         has_gap: bool,
     },
     PublicAddresses(PublicAddresses),
+    /// For a primary, while a block is slow: the leader has received revokes of these delegations.
+    RevokesPending(Vec<crate::DelegationNumber>),
+    /// For the standby of these groups: their primary is late with a revoked member's final checkpoint.
+    HandoverRequested(Vec<(crate::GroupId, crate::GroupEpoch)>),
 }
 
 /// Where a client with one URL reaches the other servers. Each address is a `host:port`, a URL, or a

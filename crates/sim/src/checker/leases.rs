@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leasehold_executor::engine::EngineStatus;
 use leasehold_ledger_state::State;
-use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
+use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
 use leasehold_protocol::{
     Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason, Expiry,
     Height, LeaseId, Query, Time,
@@ -63,6 +63,8 @@ pub struct LeaseHistory {
     /// The last height at which each executor had a fault, by name.
     fault_heights: BTreeMap<String, Height>,
     silences: BTreeMap<LeaseId, Silence>,
+    /// The available time since the publication of each pending revoke.
+    revoke_ages: BTreeMap<(DelegationNumber, Height), Duration>,
     /// For each lease, the greatest height of a revoke that has reverted a delegation.
     enforced_revoke_heights: BTreeMap<LeaseId, Height>,
 }
@@ -111,7 +113,10 @@ impl Checker {
                 end.height <= revoke_height + max_delay_blocks,
                 "P4: delegation {number} outlives its revoke at height {revoke_height}"
             );
-            if end.reason == EndReason::Revoked && end.is_reverted {
+            if end.reason == EndReason::Revoked
+                && end.is_reverted
+                && !self.revokes.is_reverted_on_request(number)
+            {
                 let revoke = self.get_state_at(end.height - 1).find_revoke(number);
                 // A revoke that closes the recovery in the same block replaces the row's height.
                 let revoke_height = revoke.map_or(revoke_height, |revoke| revoke.height);
@@ -158,6 +163,15 @@ impl Checker {
         successor: DelegationNumber,
     ) {
         self.leases.end_times.insert(successor, self.leases.end_times[&number]);
+    }
+
+    /// Whether a block after `height` took twice the block time, which includes the latest one.
+    pub(super) fn has_slow_block_since(&self, height: Height, now: Time) -> bool {
+        let times = self.leases.publication_times.range(height..).map(|(_, &time)| time);
+        times
+            .clone()
+            .zip(times.skip(1).chain([now]))
+            .any(|(time, next)| next - time >= 2 * BLOCK_TIME)
     }
 
     pub fn record_lease_holder(&mut self, lease: Option<LeaseId>) {
@@ -238,6 +252,23 @@ impl Checker {
             };
             *min_margin = margin.min(*min_margin);
         }
+    }
+
+    /// Advances the P4 deadline of each pending revoke. Every election counts.
+    pub fn check_revoked_delegations(&mut self, sample: LedgerSample) {
+        let (previous, state) = (std::mem::take(&mut self.leases.revoke_ages), self.get_state());
+        let counted_time = sample.available_time * u32::from(sample.block_age <= MAX_BLOCK_TIME);
+        let revokes = (self.leases.active_delegations.iter())
+            .filter_map(|&number| Some((number, state.find_revoke(number)?.height)));
+        let ages = revokes.map(|revoke @ (number, _)| {
+            let age = previous.get(&revoke).map_or(Duration::ZERO, |&age| age + counted_time);
+            assert!(
+                age <= MAX_LOCKED_TIME,
+                "P4: delegation {number} outlives its revoke by {age:?}"
+            );
+            (revoke, age)
+        });
+        self.leases.revoke_ages = ages.collect();
     }
 
     /// A name whose last delegation is terminal is in the outcome feed once, and no other is.

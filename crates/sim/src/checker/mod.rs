@@ -28,7 +28,7 @@ mod watches;
 
 use std::sync::Arc;
 
-pub use deadline::LedgerSample;
+pub use deadline::{LedgerSample, MAX_LOCKED_TIME};
 pub use failovers::ExecutorFault;
 pub use fees::{FEE_AMOUNT, Fee};
 use leasehold_ledger_core::{BlockRecord, View};
@@ -135,6 +135,7 @@ impl Checker {
             let transactions = self.decode_transactions(&block, counters);
             self.revokes.record_final_revokes(&transactions);
             self.record_slot_resets(&infos, now);
+            self.check_requested_reverts(now, &infos, &transactions, counters);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.check_failovers(now, &infos);
             self.timers.check_block(&block);

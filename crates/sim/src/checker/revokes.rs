@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_client_core::HandleId;
+use leasehold_ledger_state::RevokeAuthor;
+use leasehold_protocol::revoke_budget::RECENT_BLOCK_COUNT;
 use leasehold_protocol::{
-    Body, DelegationInfo, DelegationNumber, Effect, End, EndReason, Height, LeaseId,
+    Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId, Time,
 };
 
 use super::Checker;
@@ -38,6 +40,8 @@ pub struct RevokeHistory {
     explicit_origins: BTreeSet<DelegationNumber>,
     /// The delegations that a block has revoked for their owner.
     final_numbers: BTreeSet<DelegationNumber>,
+    /// The delegations that their executor has reverted before the ledger's deadline.
+    requested_reverts: BTreeSet<DelegationNumber>,
     writers: BTreeMap<(ProcessIndex, HandleId), ServedWriter>,
     /// The last height at which a fault could delay what each executor sends to the ledger.
     outage_heights: BTreeMap<ProcessIndex, Height>,
@@ -60,6 +64,10 @@ fn count_blocks(
     heights.range((executor, start_height)..(executor + 1, Height::ZERO)).count() as u64
 }
 
+fn has_reverted_as_revoked(info: &DelegationInfo) -> bool {
+    info.end.as_ref().is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
+}
+
 impl RevokeHistory {
     pub fn record_explicit_revoke(&mut self, origin: DelegationNumber) {
         self.explicit_origins.insert(origin);
@@ -72,6 +80,10 @@ impl RevokeHistory {
                 self.final_numbers.extend(numbers.iter().filter(|&&number| !has_failed(number)));
             }
         }
+    }
+
+    pub(super) fn is_reverted_on_request(&self, number: DelegationNumber) -> bool {
+        self.requested_reverts.contains(&number)
     }
 
     pub fn remove_writer(&mut self, client: ProcessIndex, handle: HandleId) {
@@ -148,16 +160,52 @@ impl Checker {
         self.revokes.writers.insert((client, handle), writer);
     }
 
+    /// An executor reverts a delegation by itself only while blocks are slow. A final revoke
+    /// keeps the checks of its deadline. For any other, those of the recovery show that nothing is lost.
+    pub(super) fn check_requested_reverts(
+        &mut self,
+        now: Time,
+        infos: &[DelegationInfo],
+        transactions: &[(Body, Effect)],
+        counters: &mut Counters,
+    ) {
+        for (body, _) in transactions {
+            let Body::RevertUnreachable { lease, height, numbers, .. } = body else { continue };
+            let reverted = infos.iter().filter(|info| {
+                has_reverted_as_revoked(info)
+                    && info.assignment.lease == *lease
+                    && numbers.contains(&info.assignment.number)
+            });
+            for info in reverted {
+                let (number, executor) =
+                    (info.assignment.number, parse_executor_name(&info.executor));
+                let previous = self.get_state_at(self.get_height() - 1).find_revoke(number);
+                if previous.is_some_and(|revoke| revoke.author == RevokeAuthor::Principal) {
+                    continue;
+                }
+                let start_height = height.saturating_sub(RECENT_BLOCK_COUNT as u64);
+                assert!(
+                    self.has_slow_block_since(start_height, now)
+                        || self.revokes.has_delay_since(executor, start_height),
+                    "P5: {} reverts delegation {number} although blocks are prompt",
+                    info.executor
+                );
+                self.revokes.requested_reverts.insert(number);
+                *counters.entry("delegation.reverted_on_request").or_default() += 1;
+            }
+        }
+    }
+
     /// A revoke reverts a delegation only if the ledger is overloaded, or if its executor has a
     /// fault, together with an attached standby.
     fn check_hand_back(&self, info: &DelegationInfo) {
-        if !info.end.as_ref().is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
-        {
+        let number = info.assignment.number;
+        if !has_reverted_as_revoked(info) || self.revokes.is_reverted_on_request(number) {
             return;
         }
-        let number = info.assignment.number;
         let revoke = self.get_state_at(self.get_height() - 1).find_revoke(number);
-        let revoke_height = revoke.expect("a revoke has reverted the delegation").height;
+        let revoke = revoke.expect("a revoke has reverted the delegation");
+        let revoke_height = revoke.height;
         let revoked = super::find_delegation(self.get_state_at(revoke_height), number)
             .expect("the delegation existed at its revoke");
         // A revoke's deadline has fewer blocks if they are slow.
@@ -191,6 +239,10 @@ impl Checker {
             revoked.executor
         );
         let (Some(standby), Some(group)) = (&revoked.standby, revoked.group) else { return };
+        // Slow blocks leave an automatic revoke no time for a promotion, and its revert is recovered.
+        if block_count < ttl_blocks && revoke.author == RevokeAuthor::Executor {
+            return;
+        }
         // A detachment after the revoke is judged as one before a lease's expiry.
         let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
         if previous.and_then(|previous| previous.group).is_some_and(|group| {
@@ -225,9 +277,7 @@ impl Checker {
                 "P4: the owner's revoke of delegation {number} is withdrawn"
             );
         }
-        let is_reverted = |end: &End| end.is_reverted && end.reason == EndReason::Revoked;
-        let Some(revoke_height) =
-            info.revoke_height.filter(|_| info.end.as_ref().is_some_and(is_reverted))
+        let Some(revoke_height) = info.revoke_height.filter(|_| has_reverted_as_revoked(info))
         else {
             return;
         };
@@ -322,6 +372,11 @@ fn find_decision_height(info: &DelegationInfo, transactions: &[(Body, Effect)]) 
                     }) =>
         {
             Some(revoke.height)
+        }
+        Body::RevertUnreachable { height, numbers, .. }
+            if numbers.contains(&info.assignment.number) =>
+        {
+            Some(*height)
         }
         Body::RevokeRange { lease, owner, height, first, last, kept }
             if (*owner, *lease) == (info.owner, info.assignment.lease)

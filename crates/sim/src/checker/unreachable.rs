@@ -30,6 +30,11 @@ impl Checker {
         self.unreachable.cut_links.extend([[from, to], [to, from]]);
     }
 
+    /// Yields the delegations whose deadline is running.
+    pub fn iterate_unreachable(&self) -> impl Iterator<Item = DelegationNumber> {
+        self.unreachable.deadlines.keys().map(|&(number, _)| number)
+    }
+
     /// Advances the deadline of each delegation whose writers are all cut from its executor, while
     /// one of them can report that.
     pub fn check_unreachable_delegations(

@@ -56,6 +56,7 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.executor_cut_from_clients", |faults, world| faults.cut(EXECUTORS, CLIENTS, world)),
     ("fault.executor_slow_link", Faults::limit_executor_bandwidth),
     ("fault.executor_large_packet_loss", Faults::drop_large_packets_from_executor),
+    ("fault.executor_connection_limit", Faults::limit_executor_connections),
     ("fault.executor_cut_from_executors", |faults, world| faults.cut(EXECUTORS, EXECUTORS, world)),
     ("fault.executor_isolated", Faults::isolate_executor),
     ("fault.executor_cut_from_all_but_clients", Faults::leave_executor_with_clients),

@@ -47,6 +47,17 @@ impl Faults {
         self.drop_large_packets([executor..executor + 1, VOTERS], world)
     }
 
+    pub(super) fn limit_executor_connections(&mut self, world: &mut World) -> Option<()> {
+        let limit =
+            (self.pick_executor(world)?, draw_element(&mut world.context.rng, &[6_000, 16_000]));
+        self.end_time += world.context.draw_duration(0..15_000_000);
+        world
+            .context
+            .write_trace(limit.0, format_args!("close connections after {} bytes", limit.1));
+        world.context.network.connection_limits.push(limit);
+        self.add_undo(Undo::LiftConnectionLimit(limit))
+    }
+
     fn drop_large_packets(&mut self, path: Path, world: &mut World) -> Option<()> {
         world.context.write_trace(path[1].start, format_args!("drop large packets on {path:?}"));
         world.context.network.packet_filter.paths.push(path.clone());

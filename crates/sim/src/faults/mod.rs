@@ -46,6 +46,7 @@ enum Undo {
     RestoreBandwidth([LinkId; 2]),
     RestoreLink(LinkId),
     RestorePackets(Path),
+    LiftConnectionLimit((ProcessIndex, usize)),
     EndExecutorFault(ProcessIndex),
     /// The executor is healthy whenever it has a route to the leader.
     EndLinkFault(ProcessIndex),
@@ -223,6 +224,11 @@ impl Faults {
             Undo::RestoreBandwidth(links) => context.lift_bandwidth_limit(links),
             Undo::RestoreLink(link) => context.network.bandwidth.lift_limit(link),
             Undo::RestorePackets(path) => context.remove_packet_filter(&path),
+            Undo::LiftConnectionLimit(limit) => {
+                let limits = &mut context.network.connection_limits;
+                limits
+                    .remove(limits.iter().position(|other| *other == limit).expect("it was added"));
+            }
             Undo::EndCongestion(index) => context.network.congestion_fault_counts[index] -= 1,
             Undo::EndExecutorFault(_) | Undo::EndLinkFault(_) | Undo::AllowDrop(_) => {}
             Undo::LoseDiskBeside(index, mut side) if context.phase == Phase::Faults => {

@@ -553,6 +553,9 @@ impl Checkpointer {
                 let max_milliwrites = (budget.get_max_transaction_writes() - 1) * 1000;
                 let schedule = &mut context.delegations.schedule;
                 schedule.record_miss(index, candidate.milliwrites, max_milliwrites);
+                if key.priority == UploadPriority::Deadline {
+                    schedule.request_demand_report();
+                }
             }
             return work_bytes;
         }

@@ -79,6 +79,10 @@ impl FlowWindow {
         };
     }
 
+    pub fn shrink_to_minimum(&mut self) {
+        self.window_bytes = MIN_WINDOW_BYTES;
+    }
+
     /// Whether enough is unanswered to make replacing the connection worthwhile.
     pub fn has_backlog(&self) -> bool {
         self.backlog_bytes > MIN_DISCARDED_BYTES

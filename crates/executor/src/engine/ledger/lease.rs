@@ -35,6 +35,8 @@ struct Lease {
     id: LeaseId,
     /// The ledger cannot have expired the lease before this time.
     fence: Time,
+    /// Replaces `fence` after the block's other events, so that its revokes take effect first.
+    next_fence: Time,
     /// The greatest `reference_height` of an included commit, or the height of the registration.
     reference_height: Height,
     expiry_height: Height,
@@ -52,6 +54,11 @@ struct Lease {
 }
 
 impl Lease {
+    /// It has none until the feed has shown the block of its registration.
+    fn has_fence(&self) -> bool {
+        self.fence > Time::ZERO
+    }
+
     /// A credit's commits renew the lease too, but an overdue renewal waits for nothing.
     fn get_renewal_time(&self, has_plan: bool) -> Time {
         if has_plan && self.renew_at > Time::ZERO { Time::MAX } else { self.renew_at }
@@ -139,7 +146,9 @@ impl LeaseKeeper {
                 self.get_registration_time(voters).min(self.recovery_deadline.unwrap_or(Time::ZERO))
             }
             None => self.get_registration_time(voters),
-            Some(lease) if lease.was_suspended => lease.get_renewal_time(has_plan),
+            Some(lease) if lease.was_suspended || !lease.has_fence() => {
+                lease.get_renewal_time(has_plan)
+            }
             Some(lease) => lease.get_renewal_time(has_plan).min(lease.fence),
         }
     }
@@ -181,6 +190,7 @@ impl LeaseKeeper {
         self.lease = Some(Lease {
             id: lease,
             fence: Time::ZERO,
+            next_fence: Time::ZERO,
             reference_height: receipt.height,
             expiry_height,
             renewal_time: send_time,
@@ -199,17 +209,23 @@ impl LeaseKeeper {
     pub fn confirm_renewal(&mut self, renewal: &Renewal, height: Height, expiry_height: Height) {
         let Some(lease) = &mut self.lease else { return };
         let block_count = expiry_height.count_since(height) as u32;
-        lease.fence = lease.fence.max(renewal.send_time + SAFE_BLOCK_TIME * block_count);
+        lease.next_fence = lease.next_fence.max(renewal.send_time + SAFE_BLOCK_TIME * block_count);
         lease.reference_height = lease.reference_height.max(renewal.reference_height);
         lease.renewal_time = lease.renewal_time.max(renewal.send_time);
         lease.expiry_height = lease.expiry_height.max(expiry_height);
         lease.is_drain_committed |= renewal.is_draining;
     }
 
+    /// Follows the events of each block.
+    pub fn complete_block(&mut self) {
+        self.lease.iter_mut().for_each(|lease| lease.fence = lease.next_fence);
+    }
+
     /// Returns `is_suspended`, if it has changed since the last call.
     pub fn poll_suspension_change(&mut self, now: Time) -> Option<bool> {
         let is_suspended = self.is_suspended(now);
-        let lease = self.lease.as_mut().filter(|lease| lease.was_suspended != is_suspended)?;
+        let lease = (self.lease.as_mut())
+            .filter(|lease| lease.has_fence() && lease.was_suspended != is_suspended)?;
         tracing::warn!(lease = %lease.id, is_suspended, "the self-fence changed state");
         lease.was_suspended = is_suspended;
         Some(is_suspended)

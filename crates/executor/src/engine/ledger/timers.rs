@@ -6,6 +6,7 @@ use leasehold_protocol::limits::{
     BLOCK_TIME, DEFAULT_LEASE_TTL_BLOCKS, LEADER_GRACE_BLOCKS, MAX_UPLOAD_STALL_BLOCKS,
     RENEWAL_BLOCKS, VOTER_COUNT,
 };
+use leasehold_protocol::revoke_budget::MAX_LOCKED_TIME;
 
 // Connections.
 
@@ -74,6 +75,9 @@ pub const SMALL_PACKET_TIME: Duration = Duration::from_secs(60);
 /// After repeated timeouts, the uploads that caused them wait this long, which lets a demand, its
 /// credit and an upload that is too short for copies pass.
 pub const UPLOAD_BACKOFF_TIME: Duration = BLOCK_TIME.saturating_mul(8);
+/// After repeated interruptions, long uploads leave a new connection this long for a demand, its
+/// credit and the short commits.
+pub const INTERRUPTION_PAUSE: Duration = BLOCK_TIME.saturating_mul(2);
 /// An upload's timeout is forgotten if no other follows within this time.
 pub const UPLOAD_BACKOFF_RESET_TIME: Duration = Duration::from_secs(20);
 /// An upload is making progress for this long, plus a round trip, after a voter received a large transfer.
@@ -90,7 +94,7 @@ const _: () = {
     const fn convert_blocks(block_count: u64) -> u128 {
         BLOCK_TIME.as_millis() * block_count as u128
     }
-    let (max_locked_ms, max_election_ms) = (15_000, 3_000);
+    let (max_locked_ms, max_election_ms) = (MAX_LOCKED_TIME.as_millis(), 3_000);
     let (ttl_ms, block_ms) = (convert_blocks(DEFAULT_LEASE_TTL_BLOCKS), convert_blocks(1));
     let max_expiry_ms = ttl_ms + convert_blocks(LEADER_GRACE_BLOCKS) + block_ms;
     let reconnect_ms = PROBE_PERIOD.as_millis() + LINK_TIMEOUT.as_millis();
@@ -121,4 +125,8 @@ const _: () = {
     let retry_ms = reroute_ms + UPLOAD_BACKOFF_TIME.as_millis();
     assert!(retry_ms * VOTER_COUNT as u128 <= convert_blocks(MAX_UPLOAD_STALL_BLOCKS));
     assert!(retry_ms <= UPLOAD_BACKOFF_RESET_TIME.as_millis());
+    // P5: an upload that advances on each connection does not count as stalled in between.
+    assert!(
+        INTERRUPTION_PAUSE.as_millis() + FEED_TIMEOUT.as_millis() <= PROGRESS_TIMEOUT.as_millis()
+    );
 };

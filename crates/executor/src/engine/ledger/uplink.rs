@@ -12,7 +12,7 @@ use leasehold_protocol::{SignedTransaction, SizeClass, Time};
 
 use super::flow_window::{FlowWindow, MIN_WINDOW_BYTES};
 use super::timers::PROGRESS_TIMEOUT;
-use super::upload_backoff::UploadBackoff;
+use super::upload_backoff::{Interruptions, UploadBackoff};
 
 /// A renewal may be 12 blocks late, and the commits of one block should leave without a wait.
 const TARGET_DELAY: Duration = BLOCK_TIME;
@@ -100,6 +100,7 @@ pub(in crate::engine) struct Uplink {
     /// When a large transfer was last confirmed.
     progress_time: Option<Time>,
     backoff: UploadBackoff,
+    interruptions: Interruptions,
 }
 
 impl Uplink {
@@ -112,11 +113,19 @@ impl Uplink {
             balance_bytes: 0,
             progress_time: None,
             backoff: UploadBackoff::default(),
+            interruptions: Interruptions::default(),
         }
     }
 
     /// Drops all commits, because the route has changed. Their sender repeats them.
     pub fn reset(&mut self, now: Time) {
+        // A slow link has a small window already, and its connections last long enough for a credit.
+        if self.has_bulk_data() && !self.is_slow() {
+            self.interruptions.record_interruption(now);
+            if self.interruptions.is_repeated() {
+                self.window.shrink_to_minimum();
+            }
+        }
         self.window.reset(now);
         self.queue.clear();
         self.balance_bytes = 0;
@@ -197,8 +206,10 @@ impl Uplink {
     /// Returns the position of the commit that sends the next part.
     fn select_commit(&self, now: Time) -> Option<usize> {
         let preferred = if self.balance_bytes <= 0 { SizeClass::Small } else { SizeClass::Large };
-        let candidates = (self.queue.iter().enumerate())
-            .filter(|(_, queued)| !self.backoff.is_paused(queued.commit.header.byte_count, now));
+        let candidates = self.queue.iter().enumerate().filter(|(_, queued)| {
+            !self.backoff.is_paused(queued.commit.header.byte_count, now)
+                && !self.interruptions.is_paused(queued.count_unsent_bytes(), now)
+        });
         let (position, _) = candidates.min_by_key(|(_, queued)| {
             let (class, unsent_bytes) = (queued.class, queued.count_unsent_bytes());
             // The shortest first meets the most deadlines. Other large commits keep their order.
@@ -214,6 +225,7 @@ impl Uplink {
 
     pub fn poll_request(&mut self, now: Time) -> Option<LedgerRequest> {
         self.backoff.remove_expired(now);
+        self.interruptions.remove_expired(now);
         let max_bytes = self.window.get_transfer_bytes()?;
         let position = self.select_commit(now)?;
         let queued = &mut self.queue[position];
@@ -241,8 +253,8 @@ impl Uplink {
         if !is_renewal {
             self.received_offsets.entry(id).or_insert(0);
         }
-        let needs_copies =
-            self.exceeds_time(part.header.byte_count as usize, MIN_COPIED_UPLOAD_TIME);
+        let needs_copies = self.interruptions.is_repeated()
+            || self.exceeds_time(part.header.byte_count as usize, MIN_COPIED_UPLOAD_TIME);
         Some(LedgerRequest::Upload { id, part, is_renewal, needs_copies })
     }
 
@@ -324,7 +336,7 @@ impl Uplink {
     /// round trip of its last part.
     pub fn estimate_upload_time(&self, byte_count: usize, assumes_slow_link: bool) -> Duration {
         let total_bytes = self.count_unsent_bytes(SizeClass::Large) + byte_count;
-        match assumes_slow_link || self.is_slow() {
+        match assumes_slow_link || self.is_slow() || self.interruptions.is_repeated() {
             true => Duration::from_secs_f64(total_bytes as f64 / MIN_BYTES_PER_S),
             false => {
                 self.window.get_round_trip() * (total_bytes / self.window.get_window_bytes()) as u32
@@ -338,6 +350,7 @@ impl Uplink {
         let max_bytes = match self.window.get_limiting_bytes_per_s() {
             Some(bytes_per_s) => ((bytes_per_s * TARGET_DELAY.as_secs_f64() / 2.0) as usize)
                 .next_multiple_of(MIN_SHARED_COMMIT_BYTES),
+            None if self.interruptions.is_repeated() => MIN_SHARED_COMMIT_BYTES,
             None if is_retry => RETRY_COMMIT_BYTES,
             None => usize::MAX,
         };

@@ -3,13 +3,18 @@
 //! A lost part blocks its connection until that is replaced, and its repetition would at once block
 //! the next one. So after repeated timeouts, each is followed by a pause of all commits that reach
 //! the lost offset. Demand, renewals and shorter commits pass meanwhile.
+//!
+//! A path may instead end each connection after some bytes. An upload then advances in small parts,
+//! and regularly leaves a new connection to the other requests.
 
 use leasehold_protocol::Time;
 
-use super::timers::{UPLOAD_BACKOFF_RESET_TIME, UPLOAD_BACKOFF_TIME};
+use super::timers::{INTERRUPTION_PAUSE, UPLOAD_BACKOFF_RESET_TIME, UPLOAD_BACKOFF_TIME};
 
 /// Another route or small packets usually end the loss, so the first repetitions do not wait.
 const MIN_TIMEOUT_COUNT: u32 = 3;
+/// A shorter upload costs few connections, and may be the one for which the others pause.
+const MIN_PAUSED_BYTES: usize = 8 * 1024;
 
 /// Describes the recent timeouts since a part last arrived that reached `end_offset`.
 #[derive(Default)]
@@ -51,5 +56,40 @@ impl UploadBackoff {
 
     pub fn is_paused(&self, byte_count: u32, now: Time) -> bool {
         self.is_blocked(byte_count) && now < self.timeout_time + UPLOAD_BACKOFF_TIME
+    }
+}
+
+/// Counts the recent connections that have ended with a large part unanswered.
+#[derive(Default)]
+pub(super) struct Interruptions {
+    count: u32,
+    /// When the connection after the last one started.
+    restart_time: Time,
+    pause_end_time: Time,
+}
+
+impl Interruptions {
+    pub fn record_interruption(&mut self, now: Time) {
+        self.remove_expired(now);
+        (self.count, self.restart_time) = (self.count + 1, now);
+        // Pauses and uploads get equal time.
+        if self.count >= MIN_TIMEOUT_COUNT && now >= self.pause_end_time + INTERRUPTION_PAUSE {
+            self.pause_end_time = now + INTERRUPTION_PAUSE;
+        }
+    }
+
+    pub fn remove_expired(&mut self, now: Time) {
+        if now >= self.restart_time + UPLOAD_BACKOFF_RESET_TIME {
+            self.count = 0;
+        }
+    }
+
+    /// One interruption is usually an election.
+    pub fn is_repeated(&self) -> bool {
+        self.count >= 2
+    }
+
+    pub fn is_paused(&self, unsent_bytes: usize, now: Time) -> bool {
+        unsent_bytes >= MIN_PAUSED_BYTES && now < self.pause_end_time
     }
 }

@@ -200,7 +200,7 @@ impl Receiver {
         }
     }
 
-    fn stop_acknowledging(&mut self, reason: &str) {
+    pub fn stop_acknowledging(&mut self, reason: &str) {
         if self.phase == Phase::Acknowledging {
             self.phase = Phase::Stopped;
             if self.replica.member_count > 0 {

@@ -295,6 +295,19 @@ impl Replicas {
         });
     }
 
+    /// Takes over those of `groups` whose standby this executor is in the given epoch.
+    pub fn request_promotions(&mut self, groups: &[(GroupId, GroupEpoch)]) {
+        for (group, epoch) in groups {
+            if let Some(receiver) = self.receivers.get_mut(group)
+                && receiver.is_attached
+                && receiver.number == *epoch
+                && !receiver.replica.has_marker
+            {
+                receiver.stop_acknowledging("the primary is late with a revoked delegation");
+            }
+        }
+    }
+
     /// Handles a `GroupChanged`. An epoch below the stream's number predates the stream.
     pub fn handle_change(&mut self, context: &mut StandbyContext<'_>, info: GroupInfo) {
         match self.receivers.get_mut(&info.id).filter(|receiver| info.epoch >= receiver.number) {

@@ -75,6 +75,8 @@ pub(in crate::engine) struct Delegation {
     pub is_suspended: bool,
     /// It has a fault that the return of its writers does not mend.
     pub is_revoke_required: bool,
+    /// Its last checkpoint was a final one.
+    pub has_sent_final: bool,
     /// Present if it has reverted, and only waits for the checkpoint of its recovery.
     pub offer: Option<Box<RecoveryOffer>>,
     /// That of its final checkpoint, if it is moved.
@@ -126,6 +128,7 @@ impl Delegation {
             is_promoted: false,
             is_suspended: false,
             is_revoke_required: false,
+            has_sent_final: false,
             offer: None,
             move_ending: Ending::Moved,
             start_time: Time::ZERO,

@@ -424,6 +424,7 @@ impl Delegations {
         let delegation = &mut self.table[index];
         ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
         delegation.is_suspended &= ending.is_none();
+        delegation.has_sent_final = ending.is_some();
         delegation.changes.record_snapshot(delegation.get_value_bytes());
         delegation.recent_work /= 2;
         self.schedule.start_checkpoint(index, urgency, now);

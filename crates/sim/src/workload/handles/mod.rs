@@ -289,6 +289,9 @@ impl Workload {
             let Handle { is_owner, is_writer, .. } = self.handles[&id];
             let Some(started) = self.core.get_started(id) else { continue };
             let number = started.assignment.number;
+            if is_owner && context.due_revokes.remove(&number) {
+                self.revoke_match(context, now, id, started.assignment.origin);
+            }
             self.play_seats(context, now, id);
             match context.rng.random_range(0..2000) {
                 ..200 if context.phase == Phase::Completion => {
@@ -327,10 +330,7 @@ impl Workload {
                             || self.core.get_connection_state(id)
                                 != ConnectionState::Connected) =>
                 {
-                    self.handles.entry(id).and_modify(|it| it.resumes_automatically = false);
-                    context.write_trace(self.process, format_args!("{id:?} revokes"));
-                    context.checker.revokes.record_explicit_revoke(started.assignment.origin);
-                    self.core.request_revoke(now, id);
+                    self.revoke_match(context, now, id, started.assignment.origin);
                 }
                 640..660 if is_owner => {
                     context.checker.record_resume((self.process, id), number);
@@ -390,6 +390,19 @@ impl Workload {
         }
     }
 
+    fn revoke_match(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        id: HandleId,
+        origin: DelegationNumber,
+    ) {
+        self.handles.entry(id).and_modify(|handle| handle.resumes_automatically = false);
+        context.write_trace(self.process, format_args!("{id:?} revokes"));
+        context.checker.revokes.record_explicit_revoke(origin);
+        self.core.request_revoke(now, id);
+    }
+
     fn submit_transfer(&mut self, context: &mut Context, id: HandleId, is_finish: bool) {
         let Match { name, accounts, keys, has_padding, has_program, .. } =
             &self.handles[&id].target;
@@ -405,8 +418,9 @@ impl Workload {
         }
         let base = draw_unit_change(context, name, Transaction::new());
         let mut base = draw_release(context, accounts, base);
-        let has_link_fault =
-            context.has_slow_executor() || !context.network.packet_filter.paths.is_empty();
+        let has_link_fault = context.has_slow_executor()
+            || !context.network.packet_filter.paths.is_empty()
+            || !context.network.connection_limits.is_empty();
         let padding_bytes = context.padding_bytes.or_else(|| {
             ((*has_padding || has_link_fault) && context.rng.random_ratio(1, 8))
                 .then(|| context.rng.random_range(0..MAX_PADDING_BYTES))

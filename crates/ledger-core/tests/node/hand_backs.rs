@@ -1,0 +1,82 @@
+//! What the leader tells an executor about a revoke while a block is slow.
+
+use std::time::Duration;
+
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::{Body, DelegationNumber, Demand, LeaseId, UnreachableReport};
+
+use crate::fixture::*;
+use crate::liveness::start_cluster;
+
+const NUMBER: DelegationNumber = DelegationNumber(1);
+
+/// Returns a leader that has just sealed a block, with a delegation of `BOB`.
+fn start_match() -> (Node, LeaseId) {
+    let (mut node, lease) = start_cluster();
+    node.submit_body(BOB, create_delegate("match"));
+    node.run_block();
+    report_demand(&mut node, 0);
+    node.seal_block();
+    node.take_responses(EXECUTOR);
+    (node, lease)
+}
+
+fn report_demand(node: &mut Node, revoked_writes: u64) {
+    let mut demand = Demand { height: node.get_view().get_height(), ..Demand::default() };
+    let backlog = &mut demand.backlogs.large;
+    (backlog.urgent_milliwrites, backlog.revoked_milliwrites) =
+        (revoked_writes * 1000, revoked_writes * 1000);
+    node.send_request(EXECUTOR, LedgerRequest::Demand(demand));
+}
+
+/// Runs the leader's timers without publishing its block. Returns what the executor receives.
+fn delay_publication(node: &mut Node, duration_ms: u64) -> Vec<LedgerResponse> {
+    let end_time = node.now + Duration::from_millis(duration_ms);
+    while node.sequencer.get_deadline().is_some_and(|deadline| deadline <= end_time) {
+        node.fire_timer();
+    }
+    node.advance_to(end_time);
+    node.take_responses(EXECUTOR)
+}
+
+#[test]
+fn announces_a_revoke_once_and_only_while_the_block_is_slow() {
+    let (_, lease) = start_match();
+    let report = Body::ReportUnreachable(UnreachableReport::Lease(lease));
+    for (signer, body, expected) in [
+        (BOB, Body::Revoke(vec![NUMBER]), LedgerResponse::RevokesPending(vec![NUMBER])),
+        (BOB, Body::RevokeLease(lease), LedgerResponse::RevokesPending(vec![NUMBER])),
+        (ALICE, Body::Revoke(vec![NUMBER]), LedgerResponse::RevokesPending(vec![NUMBER])),
+        (BOB, report, LedgerResponse::ReportedUnreachable(vec![NUMBER])),
+    ] {
+        let (mut node, _) = start_match();
+        node.submit_body(signer, body.clone());
+        assert_eq!(delay_publication(&mut node, 350), [], "{body:?}");
+        assert_eq!(delay_publication(&mut node, 3000), [expected], "{body:?}");
+    }
+}
+
+#[test]
+fn announces_no_revoke_of_another_principal() {
+    let (mut node, lease) = start_match();
+    node.submit_body(EXECUTOR, Body::Revoke(vec![NUMBER, DelegationNumber(2)]));
+    node.submit_body(ALICE, Body::RevokeLease(lease));
+    assert_eq!(delay_publication(&mut node, 3000), []);
+}
+
+#[test]
+fn advances_at_most_one_block_of_credit() {
+    let (mut node, _) = start_match();
+    let expected_height = node.get_view().get_height() + 2;
+    let write_counts = [60, 60, 60].map(|revoked_writes| {
+        report_demand(&mut node, revoked_writes);
+        match delay_publication(&mut node, 500)[..] {
+            [LedgerResponse::WriteCredit(credit)] if credit.height == expected_height => {
+                credit.large_write_count
+            }
+            [] => 0,
+            ref responses => panic!("expected one credit, not {responses:?}"),
+        }
+    });
+    assert_eq!(write_counts, [60, BLOCK_WRITES - 60, 0]);
+}

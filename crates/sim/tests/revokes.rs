@@ -1,0 +1,67 @@
+//! Revokes end within 15 s however slow the blocks are, and a standby loses nothing.
+
+use std::time::Duration;
+
+use leasehold_sim::{LedgerFault, PrimaryFault, RevokeScenario, run_revoke_scenario};
+
+const SYNC_TIMES_MS: [u64; 4] = [1_000, 2_200, 3_000, 4_000];
+
+/// Requires that some run reaches `counter`.
+fn check_scenarios(
+    ledger_faults: &[LedgerFault],
+    primary: PrimaryFault,
+    is_automatic: bool,
+    counter: &str,
+) {
+    let mut count = 0;
+    for &ledger in ledger_faults {
+        for seed in 0..3 {
+            let scenario = RevokeScenario { ledger, primary, is_automatic };
+            println!("seed {seed}: {scenario:?}");
+            count += run_revoke_scenario(seed, scenario).get(counter).unwrap_or(&0);
+        }
+    }
+    assert!(count > 0, "no run reaches {counter}");
+}
+
+fn list_slow_syncs() -> [LedgerFault; 4] {
+    SYNC_TIMES_MS.map(|sync_ms| LedgerFault::SlowSyncs(Duration::from_millis(sync_ms)))
+}
+
+/// Bugs 338 and 342.
+#[test]
+fn returns_a_revoked_match_through_its_standby_if_the_primarys_link_is_slow() {
+    check_scenarios(&list_slow_syncs(), PrimaryFault::SlowLink, false, "executor.promoted");
+}
+
+#[test]
+fn returns_a_revoked_match_through_its_standby_if_the_primary_has_lost_the_ledger() {
+    check_scenarios(&list_slow_syncs(), PrimaryFault::CutFromLedger, false, "executor.promoted");
+}
+
+/// Bug 341.
+#[test]
+fn returns_the_matches_of_clients_that_have_lost_all_executors() {
+    let counter = "delegation.revoked_as_unreachable";
+    check_scenarios(&list_slow_syncs(), PrimaryFault::None, true, counter);
+}
+
+/// Bug 61.
+#[test]
+fn reverts_and_recovers_an_unreachable_match_whose_final_checkpoint_is_too_slow() {
+    let counter = "delegation.reverted_on_request";
+    check_scenarios(&list_slow_syncs(), PrimaryFault::SlowLink, true, counter);
+}
+
+/// Bugs 340 and 342.
+#[test]
+fn ends_revokes_while_all_voters_restart_after_each_block() {
+    for (primary, is_automatic, counter) in [
+        (PrimaryFault::None, true, "delegation.revoked_as_unreachable"),
+        (PrimaryFault::SlowLink, true, "delegation.revoked_as_unreachable"),
+        (PrimaryFault::SlowLink, false, "client.revoke_completed"),
+        (PrimaryFault::Kill, false, "client.revoke_completed"),
+    ] {
+        check_scenarios(&[LedgerFault::Outages], primary, is_automatic, counter);
+    }
+}
