@@ -219,8 +219,9 @@ const struct LeaseholdValue *leasehold_take_output(const struct LeaseholdClient 
 
 // Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
 // map with the path of a `profile`. Instead, it may have a profile's `chain_id` and its `url` or
-// `voters`, optionally with `replicas`, `archives` and `relays`, and the path of its `ca`. `key`,
-// `token` and `timeout_ms` are optional with both. Returns null after an error.
+// `voters`, optionally with `replicas`, `archives` and `relays`, and the path of its `ca` or that
+// file's text as `ca_pem`. `key`, `token` and `timeout_ms` are optional with both. Returns null
+// after an error.
 struct LeaseholdClient *leasehold_create_client(struct LeaseholdValue *options);
 
 // Returns an empty transaction, for the `leasehold_append_*` operations. It is a byte string.

@@ -27,6 +27,9 @@ public sealed class ClientOptions
     /// <summary>The path of the certificate authority. With it, every connection uses TLS.</summary>
     public string? CertificateAuthority { get; set; }
 
+    /// <summary>Its PEM text, in place of <see cref="CertificateAuthority"/>, for a game whose assets are no files.</summary>
+    public string? CertificateAuthorityPem { get; set; }
+
     /// <summary>The contents of a key file. Without a key the client can read, and join with a token.</summary>
     public string? Key { get; set; }
 
@@ -46,6 +49,7 @@ public sealed class ClientOptions
         ["archives"] = Archives,
         ["relays"] = Relays,
         ["ca"] = CertificateAuthority,
+        ["ca_pem"] = CertificateAuthorityPem,
         ["key"] = Key,
         ["token"] = Token,
         ["timeout_ms"] = Timeout,

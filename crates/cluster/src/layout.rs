@@ -101,6 +101,7 @@ impl<'a> Layout<'a> {
                 chain_id: self.genesis.chain_id,
                 key: Some(get_key_path(name)),
                 ca: self.options.use_tls.then(|| "tls/ca.pem".into()),
+                ca_pem: None,
                 url: None,
                 voters: addresses[..VOTER_COUNT].to_vec(),
                 replicas: addresses[VOTER_COUNT..].to_vec(),

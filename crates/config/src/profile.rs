@@ -20,6 +20,9 @@ pub struct Profile {
     pub key: Option<PathBuf>,
     /// The cluster's certificate authority. With it, every connection uses TLS.
     pub ca: Option<PathBuf>,
+    /// Its PEM text, in place of `ca`, for an application without files. No file has this key.
+    #[serde(skip)]
+    pub ca_pem: Option<String>,
     /// A proxy or a load balancer for the ledger nodes' HTTP ports. It replaces all the lists below.
     pub url: Option<String>,
     /// The client address of each voter, by index.
@@ -64,7 +67,15 @@ impl Profile {
 
     /// For connections to ledger nodes and to executors.
     pub fn create_connector(&self) -> io::Result<Connector> {
-        let tls = self.ca.as_deref().map(leasehold_net::load_client_config).transpose()?;
+        let tls = match (&self.ca, &self.ca_pem) {
+            (None, None) => None,
+            (Some(path), None) => Some(leasehold_net::load_client_config(path)?),
+            (None, Some(pem)) => Some(leasehold_net::parse_client_config(pem, "ca_pem")?),
+            (Some(_), Some(_)) => {
+                let message = "give only one of `ca` and `ca_pem`";
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+            }
+        };
         Ok(self.parse_url()?.into_iter().fold(Connector::new(tls), Connector::with_base_url))
     }
 
@@ -82,7 +93,7 @@ impl Profile {
         let lists = [&self.voters, &self.replicas, &self.archives, &self.relays, &self.http];
         let message = if lists.iter().any(|list| !list.is_empty()) {
             "`url` replaces `voters`, `replicas`, `archives`, `relays` and `http`: remove them"
-        } else if self.ca.is_some() && !url.has_tls {
+        } else if (self.ca.is_some() || self.ca_pem.is_some()) && !url.has_tls {
             "with `ca`, every connection uses TLS, so `url` must be an https URL"
         } else {
             return Ok(Some(url));

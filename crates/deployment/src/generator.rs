@@ -175,6 +175,7 @@ impl Generator<'_> {
                 chain_id: self.genesis.chain_id,
                 key: (name != READER).then(|| SIGNING_KEY_FILE.into()),
                 ca: Some(write_authorities(&directory, self.client_ca_pem)?),
+                ca_pem: None,
                 url: None,
                 voters: self.list_voters(network.client_port),
                 replicas: self.list_addresses(LedgerKind::Replica, network.client_port),

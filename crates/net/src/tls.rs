@@ -108,6 +108,13 @@ pub fn load_client_config(ca: &Path) -> io::Result<Arc<ClientConfig>> {
     Ok(Arc::new(start_client_config(load_roots(ca)?).with_no_client_auth()))
 }
 
+/// As [`load_client_config`], with the authorities in the text `pem`. Errors name it `source`.
+pub fn parse_client_config(pem: &str, source: &str) -> io::Result<Arc<ClientConfig>> {
+    let source = Path::new(source);
+    let certificates = parse_certificates(&remove_byte_order_marks(pem), source)?;
+    Ok(Arc::new(start_client_config(create_roots(certificates, source)?).with_no_client_auth()))
+}
+
 /// Reads a key file. Refuses one that other users can access or that its group can write.
 pub fn read_private_file(path: &Path) -> io::Result<String> {
     let read = || {
@@ -175,15 +182,23 @@ fn start_client_config(roots: RootCertStore) -> ConfigBuilder<ClientConfig, Want
 
 /// Reads the certificate authorities in a PEM file.
 pub fn load_roots(path: &Path) -> io::Result<RootCertStore> {
+    create_roots(load_certificates(path)?, path)
+}
+
+fn create_roots(certificates: Vec<CertificateDer>, path: &Path) -> io::Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    for certificate in load_certificates(path)? {
+    for certificate in certificates {
         roots.add(certificate).map_err(|error| describe_file_error(path, error))?;
     }
     Ok(roots)
 }
 
 fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_slice_iter(read_pem_file(path)?.as_bytes())
+    parse_certificates(&read_pem_file(path)?, path)
+}
+
+fn parse_certificates(pem: &str, path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes())
         .collect::<Result<_, _>>()
         .map_err(|error| describe_file_error(path, error))?;
     if certificates.is_empty() {

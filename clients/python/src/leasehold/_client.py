@@ -40,6 +40,7 @@ class Client:
         archives: Sequence[str] | None = None,
         relays: Sequence[str] | None = None,
         ca: str | os.PathLike[str] | None = None,
+        ca_pem: str | None = None,
         key: str | None = None,
         token: str | None = None,
         timeout_s: float | None = None,
@@ -51,6 +52,7 @@ class Client:
             url: That of a proxy or a load balancer, instead of the lists of addresses.
             voters: The `host:port` of each voter, by index. Likewise for the other nodes.
             ca: The path of the certificate authority. With it, every connection uses TLS.
+            ca_pem: Its text, in place of `ca`.
             key: The contents of a key file. Without one the client can read, and join with a token.
             token: Reads and watches present it instead of the key, to see its private records.
             timeout_s: Limits a ledger request with its retries, and the opening of a handle.
@@ -66,6 +68,7 @@ class Client:
                 "archives": archives,
                 "relays": relays,
                 "ca": ca and os.fspath(ca),
+                "ca_pem": ca_pem,
                 "key": key,
                 "token": token,
                 "timeout_s": timeout_s,

@@ -1,6 +1,6 @@
 //! A cluster under load moves to the next release, one node at a time: P7.
 //!
-//! `scripts/build-releases` builds that release. This process is the installed client.
+//! `scripts/build-upgrade-releases` builds that release. This process is the installed client.
 
 use std::collections::BTreeMap;
 use std::fs;

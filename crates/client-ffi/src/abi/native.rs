@@ -8,8 +8,9 @@ use crate::value::Value;
 
 /// Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
 /// map with the path of a `profile`. Instead, it may have a profile's `chain_id` and its `url` or
-/// `voters`, optionally with `replicas`, `archives` and `relays`, and the path of its `ca`. `key`,
-/// `token` and `timeout_ms` are optional with both. Returns null after an error.
+/// `voters`, optionally with `replicas`, `archives` and `relays`, and the path of its `ca` or that
+/// file's text as `ca_pem`. `key`, `token` and `timeout_ms` are optional with both. Returns null
+/// after an error.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_create_client(options: Option<Box<Value>>) -> Option<Box<Client>> {
     Client::create(options, |options| {
@@ -67,6 +68,7 @@ fn read_profile(options: &mut Arguments) -> Result<Profile> {
         chain_id: options.take("chain_id")?,
         key: None,
         ca: options.take::<Option<String>>("ca")?.map(Into::into),
+        ca_pem: options.take("ca_pem")?,
         url: options.take("url")?,
         voters: options.take_or("voters", Vec::new())?,
         replicas: options.take_or("replicas", Vec::new())?,
