@@ -6,5 +6,5 @@
 - **Fix.** The core follows each delegation that it created for a caller that never got the handle, and reads the receipt if the outcome is unknown (`client-core/src/orphans.rs`).
   After 15 s, in which the call can be repeated, it reports the delegation as unreachable. Once the executor has handed it back, it closes it, which pays the refunds.
 - **Rejected.** A revoke would end a match that another process has opened by repeating the call. Only the executor knows that.
-- **Limits.** A client that exits first leaves the match running, as it does after a successful call. A C# cancellation that falls between the poll of the result and its dispatch counts as a disposed handle.
+- **Limits.** A client that exits first leaves the match running, as it does after a successful call. C# and Python call `disown` when a cancellation follows the poll of the result.
 - **Tests.** `client-core/tests/core/orphans.rs`, and the case `sdks/cancelled-delegate-keeps-fee`.

@@ -10,18 +10,21 @@ const resolvePath = (path) => fileURLToPath(new URL(path, import.meta.url));
 
 export const BINARY = process.env.LEASEHOLD_BINARY ?? resolvePath("../../target/debug/leasehold");
 
+const MONO_PATH = resolvePath("csharp/bin/Debug/netstandard2.1");
 const LIBRARY_NAME = `libleasehold_ffi.${process.platform === "darwin" ? "dylib" : "so"}`;
 
 const COMMANDS = {
   rust: [join(dirname(BINARY), "leasehold-conformance")],
   typescript: [process.execPath, resolvePath("typescript.js")],
   csharp: ["dotnet", resolvePath("csharp/bin/Debug/net8.0/Conformance.dll")],
+  mono: ["mono", "--full-aot", join(MONO_PATH, "Conformance.dll")],
   python: ["python3", resolvePath("python.py")],
 };
 
 const ENVIRONMENT = {
   LEASEHOLD_LIBRARY: join(dirname(BINARY), LIBRARY_NAME),
   ...process.env,
+  MONO_PATH,
   PYTHONPATH: resolvePath("../../clients/python/src"),
 };
 

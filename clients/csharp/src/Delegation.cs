@@ -31,6 +31,9 @@ public sealed class Delegation : IDisposable
     /// <summary>Completes with the reason once the handle has closed and every transaction has its outcome.</summary>
     public Task<LeaseholdException> Closed => closed.Task;
 
+    /// <summary>A main loop that takes only this many events ends, however fast new ones arrive.</summary>
+    public int UnreadEventCount => events.Count;
+
     /// <summary>Takes the next event without waiting, as a game's main loop does.</summary>
     public bool TryGetEvent([NotNullWhen(true)] out HandleEvent? handleEvent) => (handleEvent = events.PollEvent()) != null;
 

@@ -1,4 +1,5 @@
 using System.Runtime.CompilerServices;
+using System.Runtime.InteropServices;
 using static Leasehold.Native;
 
 namespace Leasehold;
@@ -54,7 +55,7 @@ internal sealed class Driver : IDisposable
         }
         using var registration = cancellation.Register(() =>
         {
-            if (source.TrySetCanceled(cancellation)) Release(id);
+            if (source.TrySetCanceled(cancellation)) CancelCall(id);
         });
         return (T)(await source.Task.ConfigureAwait(false))!;
     }
@@ -91,7 +92,8 @@ internal sealed class Driver : IDisposable
     {
         CheckOpen();
         // An empty array would be pinned as null, which means that there is no result.
-        fixed (byte* operationsPointer = operations, resultPointer = result is { Length: 0 } ? new byte[1] : result)
+        // Mono cannot resolve the method with which `fixed` pins a ReadOnlySpan.
+        fixed (byte* operationsPointer = &MemoryMarshal.GetReference(operations), resultPointer = result is { Length: 0 } ? new byte[1] : result)
         {
             var number = leasehold_submit(client, handle, operationsPointer, (nuint)operations.Length, resultPointer, (nuint)(result?.Length ?? 0));
             return number != 0 ? number : throw ReadLastError();
@@ -107,6 +109,16 @@ internal sealed class Driver : IDisposable
             leasehold_release(client, id);
             calls.Remove(id);
             if (handles.Remove(id, out var handle)) handle.MarkClosed(LeaseholdException.Create("invalid", "the handle is disposed"));
+        }
+    }
+
+    private unsafe void CancelCall(ulong id)
+    {
+        lock (Gate)
+        {
+            // The event thread may have polled the handle already, whose fees would then stay paid.
+            if (!isDisposed && handles.ContainsKey(id)) leasehold_call(client, id, "disown", IntPtr.Zero, 0);
+            Release(id);
         }
     }
 

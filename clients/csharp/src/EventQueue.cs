@@ -15,6 +15,8 @@ internal sealed class EventQueue
     private bool isLastEventUpdate;
     private volatile ClosedEvent? closed;
 
+    public int Count => closed == null ? unreadCount.CurrentCount : 0;
+
     /// <summary>The caller holds the driver's lock.</summary>
     public void AddEvent(HandleEvent handleEvent)
     {

@@ -3,6 +3,8 @@
 using System.Text;
 using Leasehold;
 
+// Mono would otherwise follow the locale.
+Console.InputEncoding = Console.OutputEncoding = new UTF8Encoding(false);
 using var client = new Client(args[0]);
 var handles = new Dictionary<string, Delegation>();
 var lastApplied = new Dictionary<Delegation, Applied>();
@@ -54,7 +56,9 @@ async Task<object> RunCommandAsync(string[] words)
             }
             return FormatChanges(changes);
         case ["history", var key, var after]:
-            return FormatChanges(client.ReadHistoryAsync(key, ParseHeight(after)).ToBlockingEnumerable());
+            var history = new List<Change>();
+            await foreach (var change in client.ReadHistoryAsync(key, ParseHeight(after))) history.Add(change);
+            return FormatChanges(history);
         case ["delegate", var handle, var name, var keys, var optionList, .. var operations]:
             var options = optionList.Split(',').Select(text => text.Split('=')).ToDictionary(pair => pair[0], pair => pair[^1]);
             return (handles[handle] = await client.DelegateAsync(name, new()
@@ -105,7 +109,7 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
             return "";
         case ["copy"]:
             await game.ReadAsync();
-            return string.Join(' ', game.State.Keys.Order(StringComparer.Ordinal).Select(key => $"{key}={FormatValue(game.State.GetValue(key))}"));
+            return string.Join(' ', game.State.Keys.OrderBy(key => key, StringComparer.Ordinal).Select(key => $"{key}={FormatValue(game.State.GetValue(key))}"));
         case ["commit"]:
             game.RequestCheckpoint();
             await lastApplied[game].Committed;
@@ -192,7 +196,7 @@ static Transaction BuildTransaction(string[] operations) => operations.Aggregate
     _ => throw new ArgumentException($"The operation {text} is unknown."),
 });
 
-static string FormatValue(byte[]? value) => value == null ? "-" : Convert.ToHexString(value).ToLowerInvariant();
+static string FormatValue(byte[]? value) => value == null ? "-" : BitConverter.ToString(value).Replace("-", "").ToLowerInvariant();
 
 static string FormatValues(RecordTable records) => string.Join(' ', records.Keys.Select(key => FormatValue(records.GetValue(key))));
 
