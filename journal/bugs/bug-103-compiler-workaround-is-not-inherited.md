@@ -15,7 +15,8 @@ A library has no stable way to set a code generation option:
 | A `rustc-wrapper` script that appends the flag | It reaches no application, yields to `RUSTC_WRAPPER`, and a shell script would break every build of the C SDK on Windows. |
 | A later `rust-version` | This is the fix, once the project builds with a compiler that has the correction. |
 
-Until then the source avoids the one known instance, and `scripts/check-guard-pages` runs the optimized code without the flag in CI ([guard pages](../guard-pages.md)).
+`scripts/build-release` and the build of the Python package ignore `RUSTFLAGS`, so every packaged library has the flag.
+Until the fix, the source avoids the one known instance, and `scripts/check-guard-pages` runs the optimized code without the flag in CI ([guard pages](../guard-pages.md)).
 
 **Other instances.** The fault needs a wide load whose last lane no iteration uses. The C SDK and its dependencies were built for x86-64 without the flag and without LTO, with `RUSTFLAGS=--emit=llvm-ir`.
 In the 109 crates, 22 wide loads feed a `strided.vec` shuffle, and the last lane of each is used. The 8 other wide loads copy whole pairs. So that build has no instance for the source to avoid.

@@ -1,8 +1,11 @@
 // Finds a Rust toolchain with the WebAssembly target. As a program, it fails if there is none.
+// With --offer-install it first offers conda-forge's, if micromamba exists. Only the workspace's
+// `npm run build` and CI pass that, so building or installing the package installs no toolchain.
 
 import { spawnSync } from "node:child_process";
 import { existsSync } from "node:fs";
 import { delimiter, join, resolve } from "node:path";
+import { createInterface } from "node:readline/promises";
 import { fileURLToPath } from "node:url";
 
 export const TARGET = "wasm32-unknown-unknown";
@@ -22,17 +25,17 @@ function hasTarget(env) {
   return status === 0 && existsSync(stdout.trim());
 }
 
-/** Returns an environment in which cargo has the target. It installs one if micromamba exists. */
-export function findToolchain() {
+/** Returns an environment in which cargo has the target, if there is one. */
+function findEnvironment() {
   const { env } = process;
-  if (hasTarget(env)) return env;
   const condaEnv = { ...env, PATH: join(toolchainDirectory, "bin") + delimiter + env.PATH };
-  if (hasTarget(condaEnv)) return condaEnv;
-  const packages = ["rust", `rust-std-${TARGET}`].map((name) => `${name}=${CONDA_RUST_VERSION}`);
-  const createArguments = ["create", "-y", "-p", toolchainDirectory, "-c", "conda-forge"];
-  // This changes nothing outside the build directory, unlike rustup.
-  spawnSync("micromamba", [...createArguments, "--quiet", ...packages], { stdio: "inherit" });
-  if (hasTarget(condaEnv)) return condaEnv;
+  return [env, condaEnv].find(hasTarget);
+}
+
+/** As findEnvironment, but it exits if there is none. */
+export function findToolchain() {
+  const env = findEnvironment();
+  if (env) return env;
   console.error(`The TypeScript SDK needs Rust's WebAssembly target. Install it with:
 
     rustup target add ${TARGET}
@@ -40,4 +43,23 @@ export function findToolchain() {
   process.exit(1);
 }
 
-if (process.argv[1] === fileURLToPath(import.meta.url)) findToolchain();
+/** A script without a terminal accepts. Unlike rustup, it changes only the build directory. */
+async function offerInstallation() {
+  if (findEnvironment() || spawnSync("micromamba", ["--version"]).status !== 0) return;
+  const description = `Rust ${CONDA_RUST_VERSION} for WebAssembly (2 GB) into ${toolchainDirectory}`;
+  if (process.stdin.isTTY) {
+    const terminal = createInterface(process.stdin, process.stderr);
+    const answer = await terminal.question(`Install ${description}? [y/N] `);
+    terminal.close();
+    if (!/^y/i.test(answer)) return;
+  }
+  console.error(`Installing ${description}`);
+  const packages = ["rust", `rust-std-${TARGET}`].map((name) => `${name}=${CONDA_RUST_VERSION}`);
+  const createArguments = ["create", "-y", "-p", toolchainDirectory, "-c", "conda-forge"];
+  spawnSync("micromamba", [...createArguments, "--quiet", ...packages], { stdio: "inherit" });
+}
+
+if (process.argv[1] === fileURLToPath(import.meta.url)) {
+  if (process.argv.includes("--offer-install")) await offerInstallation();
+  findToolchain();
+}
