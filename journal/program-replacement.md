@@ -27,5 +27,6 @@ The primary waits for its standby's compilation for at most 20 s, because anothe
 |---|---|
 | The case `programs/replacement-unlocks-records` with `MATCH_COUNT=4000`: three executors, one of them killed after 0.5 s, on a host with a load of 160 on 32 cores. One run. | The command took 6.5 s. Each match had one migration, and no record was unlocked. |
 | The same with `--control`, which kills nothing. Two runs. | 0.8 and 1.0 s, and no missed tick |
+| Both with `MATCH_COUNT=10000`, at a load of 45. One run each. | 6.7 s with the kill, and 1.0 s with no missed tick without it |
 | 300 seeds of the simulator | All pass. 306 successors started with a pending upgrade. |
 | The simulator with `upgrade-forgotten-by-standby`; with `upgrade-skipped-after-resume` | Seed 28 fails; seed 9 fails |

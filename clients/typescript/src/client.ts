@@ -5,11 +5,10 @@ import { CLIENT_TARGET, Driver } from "./core/driver.js";
 import { Delegation } from "./delegation.js";
 import { createInvalidError, RefusedError } from "./errors.js";
 import { Handle } from "./handle.js";
+import { checkOptions, guardMethods } from "./option-checks.js";
 import {
-  checkOptions,
   CLIENT_OPTIONS,
   DELEGATE_OPTIONS,
-  guardMethods,
   HANDLE_OPTIONS,
   JOIN_OPTIONS,
   PROGRAM_CHANGE_OPTIONS,

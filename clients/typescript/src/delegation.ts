@@ -1,9 +1,9 @@
 /** The application's view of a delegation. */
 
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
+import { guardMethods } from "./option-checks.js";
 import {
   ADD_KEYS_OPTIONS,
-  guardMethods,
   MESSAGE_OPTIONS,
   OBSERVER_TOKEN_OPTIONS,
   TOKEN_OPTIONS,

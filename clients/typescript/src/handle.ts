@@ -2,7 +2,8 @@
 
 import { createDeferred, type Deferred } from "./async.js";
 import type { Driver, HandleListener } from "./core/driver.js";
-import { createError, LeaseholdError, type ErrorFields } from "./errors.js";
+import { LeaseholdError } from "./errors.js";
+import { createError, type ErrorFields } from "./outcome-errors.js";
 import { State, type Changes, type StateFields } from "./records.js";
 import type { Applied, Assignment, Committed, DelegationInfo } from "./types.js";
 

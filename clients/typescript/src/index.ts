@@ -4,11 +4,10 @@ export {
   CheckpointExpiredError,
   ConflictError,
   EndedError,
-  LeaseholdError,
   OutcomeUnknownError,
-  RefusedError,
   RolledBackError,
-} from "./errors.js";
+} from "./outcome-errors.js";
+export { LeaseholdError, RefusedError } from "./errors.js";
 export type { ConnectionState, HandleEvent } from "./handle.js";
 export type * from "./options.js";
 export type { CreditHold, Records, State } from "./records.js";

@@ -1,7 +1,7 @@
 /** The builder of atomic transactions, for the ledger and for executors alike. */
 
 import { createInvalidError } from "./errors.js";
-import { checkOptions } from "./option-names.js";
+import { checkOptions } from "./option-checks.js";
 import type { Records, State } from "./records.js";
 import { encodeText, isBytes, isValidUnicode } from "./text.js";
 

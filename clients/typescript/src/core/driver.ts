@@ -1,7 +1,8 @@
 /** Runs one client of the core: it supplies the clock, the timer and the sockets. */
 
 import { createDeferred, type Deferred } from "../async.js";
-import { createError, createInvalidError, LeaseholdError, type ErrorFields } from "../errors.js";
+import { createInvalidError, LeaseholdError } from "../errors.js";
+import { createError, type ErrorFields } from "../outcome-errors.js";
 import { encodeText } from "../text.js";
 import {
   copyToBuffer,
