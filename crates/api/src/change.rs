@@ -63,6 +63,8 @@ pub struct ChangeEvent {
 pub struct ArchiveStatus {
     /// False while it loads the settled view, or copies what it lacks from another archive.
     pub is_serving: bool,
+    /// It has yet to copy what the other archives have of the gaps in its recordings.
+    pub lacks_recordings: bool,
     /// It has every change after this height. Null while it has no history.
     pub oldest_height: Option<u64>,
     /// The last height whose changes it has.
@@ -99,6 +101,7 @@ impl From<protocol::ArchiveStatus> for ArchiveStatus {
     fn from(status: protocol::ArchiveStatus) -> Self {
         Self {
             is_serving: status.is_serving,
+            lacks_recordings: status.lacks_recordings,
             oldest_height: status.oldest_height.map(|height| height.0),
             height: status.height.map(|height| height.0),
             history_bytes: status.history_bytes,

@@ -367,6 +367,7 @@ impl Archiver {
                 has_gap: heights.is_some_and(|heights| has_gap(heights, settings.history_blocks)),
                 oldest_backup_height: backup_heights.map(|heights| heights.0),
                 stored_log_index: self.synced_log_index,
+                ..ArchiveStatus::default()
             },
             indexed_height: history.map(History::get_indexed_height),
             block_height: backup_heights.map(|heights| heights.1),

@@ -21,12 +21,11 @@ pub fn is_corruption(error: &io::Error) -> bool {
 }
 
 /// Another version is no corruption, so that a downgrade discards nothing.
-pub fn check_format_version(version: u8) -> io::Result<()> {
-    if version == FORMAT_VERSION {
+pub fn check_format_version(version: u8, own_version: u8) -> io::Result<()> {
+    if version == own_version {
         return Ok(());
     }
-    let message =
-        format!("it has format version {version}, and this program reads {FORMAT_VERSION}");
+    let message = format!("it has format version {version}, and this program reads {own_version}");
     Err(io::Error::new(ErrorKind::Unsupported, message))
 }
 

@@ -90,7 +90,7 @@ fn read_header(file: &File, offset: u64, height: Height) -> io::Result<(usize, u
     if u32::from_le_bytes(take_bytes(&mut input)) != crc32fast::hash(input) {
         return Err(create_corruption_error(format!("the header of height {height} is corrupt")));
     }
-    check_format_version(take_bytes::<1>(&mut input)[0])?;
+    check_format_version(take_bytes::<1>(&mut input)[0], FORMAT_VERSION)?;
     let part_count = u32::from_le_bytes(take_bytes(&mut input)) as usize;
     let [stored_height, byte_count] = [(); 2].map(|()| u64::from_le_bytes(take_bytes(&mut input)));
     if height != stored_height {

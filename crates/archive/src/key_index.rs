@@ -6,43 +6,38 @@
 //!
 //! The index is not synced with each block: the change log repeats what a crash has lost.
 
+use std::io;
 use std::ops::Bound;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
-use std::{io, thread};
 
-use crossbeam_channel::{RecvTimeoutError, Sender};
-use fjall::config::{FilterPolicy, PartitioningPolicy};
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, UserValue};
+use fjall::config::FilterPolicy;
+use fjall::{Keyspace, KeyspaceCreateOptions, UserValue};
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{
     ChainId, Change, ChangeBlock, ChangeCause, ChangePage, DelegationNumber, Height, PrincipalId,
     Version,
 };
-use leasehold_store::{convert_read_error, verify_manifests};
+use leasehold_store::convert_read_error;
 use serde::{Deserialize, Serialize};
 
+use crate::database::{Database, Layout};
 use crate::files::{FORMAT_VERSION, check_format_version, create_corruption_error, decode_stored};
 use crate::page::PageBuilder;
 
-const KEYSPACE_NAME: &str = "changes";
+const LAYOUT: Layout = Layout {
+    keyspace_name: "changes",
+    cache_bytes: 256 * 1024 * 1024,
+    // Every read is a range, which uses no filter.
+    create_options: || KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled()),
+};
 /// Follows all other keys. Its value is `FORMAT_VERSION` and the [`Bounds`].
 const BOUNDS_KEY: &[u8] = &[0xff];
 /// Sorts before every encoded byte of a record's key.
 const KEY_TERMINATOR: u8 = 0;
-const CACHE_BYTES: u64 = 256 * 1024 * 1024;
-const MAX_OPEN_TABLES: usize = 200;
-/// Of a whole archive, with its segments, snapshots and readers.
-pub const MAX_OPEN_FILES: usize = MAX_OPEN_TABLES + 100;
 /// A seek takes about as long as passing over this many entries.
 const MAX_SKIPPED_ENTRIES: usize = 32;
 /// A page of the settled view ends after this many keys, even if all of them are absent.
 const MAX_SCANNED_KEYS: usize = 32 * 1024;
-const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
-/// More unwritten memtables, or more uncompacted runs, delay the next block.
-const MAX_SEALED_MEMTABLES: usize = 2;
-const MAX_RUNS: usize = 16;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Bounds {
@@ -65,13 +60,7 @@ pub struct StoredChange<'a> {
     principal: Option<PrincipalId>,
 }
 
-pub struct KeyIndex {
-    keyspace: Keyspace,
-    database: Database,
-    /// Dropping the sender stops the thread.
-    compactor: Option<(Sender<()>, thread::JoinHandle<()>)>,
-    compaction_error: Arc<OnceLock<io::Error>>,
-}
+pub struct KeyIndex(Database);
 
 /// A slice would be serialized byte by byte.
 fn serialize_value<S: serde::Serializer>(
@@ -136,22 +125,6 @@ fn encode_bounds(bounds: Bounds) -> Vec<u8> {
     encode_value(&(FORMAT_VERSION, bounds))
 }
 
-/// fjall's one worker writes the memtables. A second one would spin while the first compacts. Its
-/// write stalls would never end after the worker has failed, so `wait_for_compaction` replaces them.
-fn open_keyspace(directory: &Path) -> io::Result<(Database, Keyspace)> {
-    let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
-    let builder = builder.disable_write_stalls(true).max_cached_files(Some(MAX_OPEN_TABLES));
-    let database = builder.open().map_err(convert_read_error)?;
-    // Every read is a range, which uses no filter. A whole index of long keys can be too large for
-    // the cache, and each seek would then read it again.
-    let create_options = || {
-        (KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled()))
-            .index_block_partitioning_policy(PartitioningPolicy::all(true))
-    };
-    let keyspace = database.keyspace(KEYSPACE_NAME, create_options).map_err(convert_read_error)?;
-    Ok((database, keyspace))
-}
-
 impl KeyIndex {
     /// `write_records` passes the settled view at `height` to its argument, in key order.
     pub fn create(
@@ -159,8 +132,8 @@ impl KeyIndex {
         (chain_id, height): (ChainId, Height),
         write_records: impl FnOnce(&mut dyn FnMut(Change) -> io::Result<()>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (_database, keyspace) = open_keyspace(directory)?;
-        let mut ingestion = keyspace.start_ingestion().map_err(convert_read_error)?;
+        let database = Database::create(directory, LAYOUT)?;
+        let mut ingestion = database.keyspace.start_ingestion().map_err(convert_read_error)?;
         let mut previous_key = String::new();
         write_records(&mut |record| {
             // fjall would panic.
@@ -178,31 +151,12 @@ impl KeyIndex {
     }
 
     pub fn open(directory: &Path) -> io::Result<(Self, Bounds)> {
-        verify_manifests(directory).map_err(convert_read_error)?;
-        let (database, keyspace) = open_keyspace(directory)?;
-        let value = keyspace.get(BOUNDS_KEY).map_err(convert_read_error)?;
+        let database = Database::open(directory, LAYOUT)?;
+        let value = database.keyspace.get(BOUNDS_KEY).map_err(convert_read_error)?;
         let (&version, bounds) = (value.as_deref().and_then(<[u8]>::split_first))
             .ok_or_else(|| create_corruption_error("the index lacks its heights"))?;
-        check_format_version(version)?;
-        let bounds = decode_stored(bounds)?;
-
-        let (stop_sender, stop) = crossbeam_channel::bounded(0);
-        let compaction_error = Arc::new(OnceLock::new());
-        let (compacted, error_slot) = (keyspace.clone(), compaction_error.clone());
-        // The worker takes one step for each memtable, however many are due.
-        let thread = thread::Builder::new().name("compactor".to_owned()).spawn(move || {
-            let mut delay = Duration::ZERO;
-            while stop.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-                let version_id = compacted.tree.current_version().id();
-                if let Err(error) = compacted.compact() {
-                    return drop(error_slot.set(convert_read_error(error)));
-                }
-                let is_idle = compacted.tree.current_version().id() == version_id;
-                delay = if is_idle { COMPACTION_INTERVAL } else { Duration::ZERO };
-            }
-        })?;
-        let compactor = Some((stop_sender, thread));
-        Ok((Self { keyspace, database, compactor, compaction_error }, bounds))
+        check_format_version(version, FORMAT_VERSION)?;
+        Ok((Self(database), decode_stored(bounds)?))
     }
 
     /// `bounds` are those after the insertion.
@@ -232,45 +186,17 @@ impl KeyIndex {
         entries: impl Iterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
         bounds: Bounds,
     ) -> io::Result<()> {
-        self.wait_for_compaction()?;
-        let mut batch = self.database.batch();
-        for (key, value) in entries {
-            match value {
-                Some(value) => batch.insert(&self.keyspace, key, value),
-                None => batch.remove(&self.keyspace, key),
-            }
-        }
-        batch.insert(&self.keyspace, BOUNDS_KEY, encode_bounds(bounds));
-        batch.commit().map_err(convert_write_error)
-    }
-
-    fn wait_for_compaction(&self) -> io::Result<()> {
-        loop {
-            if let Some(error) = self.compaction_error.get() {
-                return Err(io::Error::new(
-                    error.kind(),
-                    format!("cannot compact the index: {error}"),
-                ));
-            }
-            if self.keyspace.sealed_memtable_count() <= MAX_SEALED_MEMTABLES
-                && self.keyspace.tree.l0_run_count() <= MAX_RUNS
-            {
-                return Ok(());
-            }
-            // This fails once the worker has.
-            self.database.persist(PersistMode::Buffer).map_err(convert_write_error)?;
-            thread::sleep(Duration::from_millis(10));
-        }
+        self.0.write_batch(entries.chain([(BOUNDS_KEY.to_vec(), Some(encode_bounds(bounds)))]))
     }
 
     pub fn sync_batches(&self) -> io::Result<()> {
-        self.database.persist(PersistMode::SyncData).map_err(convert_write_error)
+        self.0.sync_batches()
     }
 
     /// Returns the key's last change up to `height`, unless that removed it.
     pub fn find_record(&self, key: &str, height: Height) -> io::Result<Option<Change>> {
         let range = encode_key(key, height)..=encode_key(key, Height::ZERO);
-        let Some(entry) = self.keyspace.range(range).next() else { return Ok(None) };
+        let Some(entry) = self.0.keyspace.range(range).next() else { return Ok(None) };
         let (_, change) =
             decode_change(key.to_owned(), &entry.value().map_err(convert_read_error)?)?;
         Ok(Some(change).filter(|change| !change.is_removal()))
@@ -286,7 +212,7 @@ impl KeyIndex {
     ) -> io::Result<ChangePage> {
         let (mut page, mut next_height) = (PageBuilder::new(limit), after_height);
         let range = encode_key(key, last_height)..encode_key(key, after_height.min(last_height));
-        for entry in self.keyspace.range(range).rev() {
+        for entry in self.0.keyspace.range(range).rev() {
             if page.is_full() {
                 return Ok(page.finish(next_height, None));
             }
@@ -306,7 +232,7 @@ impl KeyIndex {
         after_key: Option<&str>,
         limit: u32,
     ) -> io::Result<ChangePage> {
-        let mut scan = ViewScan::new(&self.keyspace, prefix, height, after_key);
+        let mut scan = ViewScan::new(&self.0.keyspace, prefix, height, after_key);
         let (mut page, mut last_key) = (PageBuilder::new(limit), None);
         for key_count in 0.. {
             let Some((key, value)) = scan.read_next_key()? else { break };
@@ -323,19 +249,6 @@ impl KeyIndex {
             last_key = Some(key);
         }
         Ok(page.finish(height, None))
-    }
-}
-
-/// A full disk poisons the database, and is no corruption.
-fn convert_write_error(error: fjall::Error) -> io::Error {
-    io::Error::other(format!("cannot write the index: {error}"))
-}
-
-impl Drop for KeyIndex {
-    fn drop(&mut self) {
-        let (stop_sender, thread) = self.compactor.take().expect("only this function takes it");
-        drop(stop_sender);
-        drop(thread.join());
     }
 }
 

@@ -1,4 +1,5 @@
-//! What an archive keeps on disk: the changes of the settled view, and recent blocks and snapshots.
+//! What an archive keeps on disk: the changes of the settled view, recent blocks and snapshots, and
+//! [`recordings`].
 //!
 //! One thread runs the [`Archiver`], which stores the node's confirmed blocks or copies from another
 //! archive. Any thread reads through the [`Archive`]. An error of the kind `InvalidData` means that
@@ -9,6 +10,7 @@ mod archiver;
 mod blocks;
 mod change_log;
 mod copying;
+mod database;
 mod files;
 #[cfg(test)]
 mod format_test;
@@ -16,11 +18,12 @@ mod height_log;
 mod history;
 mod key_index;
 mod page;
+pub mod recordings;
 mod recovery_stream;
 
 pub use archive::{Archive, Progress, Settings};
 pub use archiver::{Archiver, FetchLedgerHeight, Input};
 pub use copying::Peer;
+pub use database::MAX_OPEN_FILES;
 pub use history::History;
-pub use key_index::MAX_OPEN_FILES;
 pub use recovery_stream::{RecoveryStream, read_recovery_stream};

@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use futures_util::future::{join_all, select_ok};
 use leasehold_config::Profile;
 use leasehold_net::Connector;
+use leasehold_protocol::NodeStatus;
 use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, NodeOperation, PublicAddresses};
-use leasehold_protocol::{NodeStatus, SignaturePurpose};
 use leasehold_rpc::{NodeConnection, limit_duration};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,9 +31,8 @@ impl ConnectedNode {
         operation: NodeOperation,
     ) -> Result<LedgerResponse> {
         let key = profile.load_key()?.context("the profile has no key")?;
-        let digest = SignaturePurpose::Connection.compute_digest(&self.connection.nonce);
-        let (key, proof) = (key.get_public_key(), key.sign_digest(&digest).to_vec().into());
-        self.connection.send_request(&LedgerRequest::Operate { id: 0, key, proof, operation }).await
+        let request = LedgerRequest::sign_operation(&key, &self.connection.nonce, operation);
+        self.connection.send_request(&request).await
     }
 }
 

@@ -23,6 +23,8 @@ pub const DEFAULT_EXECUTOR_CAPACITY: u32 = 100_000;
 /// Three times the values of 100,000 matches with 50 records of 64 bytes.
 pub const DEFAULT_EXECUTOR_CAPACITY_BYTES: u64 = 1 << 30;
 const NAME_PLACEHOLDER: &str = "{name}";
+/// A limit below the largest state would drop that before it is sent.
+const MIN_RECORDING_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -42,6 +44,12 @@ pub struct ExecutorConfig {
     pub http_listen: SocketAddr,
     /// The client address of each voter, by index.
     pub voters: Vec<String>,
+    /// All archives, each of which gets the recordings.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<crate::ReplicaAddress>,
+    /// The limit on the recorded transactions that an archive lacks, and the same again for
+    /// replicas. The default is 256 MiB.
+    pub max_recording_bytes: Option<usize>,
     /// Delegations and their standbys stay among the executors that have the same.
     pub region: Option<String>,
     /// A failure domain above the host. A standby is in another one.
@@ -115,6 +123,11 @@ impl ExecutorConfig {
         if self.capacity_bytes == 0 {
             return Err(InvalidKey::new("capacity_bytes", "expected at least 1"));
         }
+        if self.max_recording_bytes.is_some_and(|max_bytes| max_bytes < MIN_RECORDING_BYTES) {
+            let message = format!("expected at least {MIN_RECORDING_BYTES}");
+            return Err(InvalidKey::new("max_recording_bytes", message));
+        }
+        crate::ledger::check_archives(&self.archives)?;
         check_voters("voters", &self.voters)
     }
 

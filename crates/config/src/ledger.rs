@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -72,6 +73,11 @@ pub struct LedgerConfig {
     pub block_retention: Option<Duration>,
     /// The limit on those blocks and snapshots. The default is 256 GiB.
     pub max_block_bytes: Option<u64>,
+    /// For how long an archive keeps a recording after its outcome. The default is 7 days.
+    #[serde(default, with = "optional_duration")]
+    pub recording_retention: Option<Duration>,
+    /// The limit on one principal's recordings. The default is 256 GiB.
+    pub max_recording_bytes_per_owner: Option<NonZeroU64>,
     /// The size up to which a voter's log grows while an archive lacks it. The default is 16 GiB.
     pub max_unarchived_log_bytes: Option<u64>,
     /// The least growth of the log between two snapshots. The default is 256 MiB.
@@ -91,6 +97,18 @@ pub struct ReplicaAddress {
     pub index: NodeIndex,
     /// Its address for clients.
     pub address: String,
+}
+
+pub(crate) fn check_archives(archives: &[ReplicaAddress]) -> Result<(), InvalidKey> {
+    for (position, archive) in archives.iter().enumerate() {
+        check_address(&format!("archives[{position}].address"), &archive.address)?;
+        let is_repeated = archives[..position].iter().any(|other| other.index == archive.index);
+        if archive.index < FIRST_ARCHIVE_INDEX || is_repeated {
+            let message = format!("it must be unique, and at least {FIRST_ARCHIVE_INDEX}");
+            return Err(InvalidKey::new(format!("archives[{position}].index"), message));
+        }
+    }
+    Ok(())
 }
 
 impl LedgerConfig {
@@ -142,21 +160,16 @@ impl LedgerConfig {
     }
 
     fn validate_archives(&self) -> Result<(), InvalidKey> {
-        for (position, archive) in self.archives.iter().enumerate() {
-            check_address(&format!("archives[{position}].address"), &archive.address)?;
-            let is_repeated =
-                self.archives[..position].iter().any(|other| other.index == archive.index);
-            if archive.index < FIRST_ARCHIVE_INDEX || is_repeated {
-                let message = format!("it must be unique, and at least {FIRST_ARCHIVE_INDEX}");
-                return Err(InvalidKey::new(format!("archives[{position}].index"), message));
-            }
-        }
+        check_archives(&self.archives)?;
         if self.is_archive() && self.archives.iter().all(|archive| archive.index != self.index) {
             let message = format!("index {} is an archive's, so it must be listed", self.index);
             return Err(InvalidKey::new("archives", message));
         }
         if self.history_retention.is_some_and(|retention| retention.is_zero()) {
             return Err(InvalidKey::new("history_retention", "it must not be 0"));
+        }
+        if self.recording_retention.is_some_and(|retention| retention.is_zero()) {
+            return Err(InvalidKey::new("recording_retention", "it must not be 0"));
         }
         if self.max_history_bytes == Some(0) {
             return Err(InvalidKey::new("max_history_bytes", "it must not be 0"));

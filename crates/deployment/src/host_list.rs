@@ -30,10 +30,13 @@ pub struct HostList {
     pub replicas: Vec<Replica>,
     #[serde(default, rename = "archive")]
     pub archives: Vec<Replica>,
-    /// These five are copied to the configuration of every ledger node.
+    /// These seven are copied to the configuration of every ledger node.
     #[serde(default, with = "optional_duration")]
     pub history_retention: Option<Duration>,
     pub max_history_bytes: Option<NonZeroU64>,
+    #[serde(default, with = "optional_duration")]
+    pub recording_retention: Option<Duration>,
+    pub max_recording_bytes_per_owner: Option<NonZeroU64>,
     #[serde(default, with = "optional_duration")]
     pub block_retention: Option<Duration>,
     pub max_block_bytes: Option<u64>,
@@ -179,6 +182,9 @@ impl HostList {
                     .map_err(|error| InvalidKey::new("public_ca", error))?;
             }
             hosts.parameters.validate().map_err(|error| InvalidKey::new("parameters", error))?;
+            if hosts.recording_retention == Some(Duration::ZERO) {
+                return Err(InvalidKey::new("recording_retention", "it must not be 0"));
+            }
             if hosts.history_retention == Some(Duration::ZERO) {
                 return Err(InvalidKey::new("history_retention", "it must not be 0"));
             }

@@ -1,10 +1,11 @@
 //! Times the engine alone, without sockets:
-//! `measure_engine MATCHES UPDATES_PER_TRANSACTION [SUBSCRIBERS] [--guarded] [--messages]`.
+//! `measure_engine MATCHES UPDATES_PER_TRANSACTION [SUBSCRIBERS] [--guarded] [--messages] [--recorded]`.
 //!
 //! Each match has 50 records of 64 bytes, and patches 12 bytes of each ten times per virtual
 //! second. A stub ledger grants the whole budget and includes every commit.
 //! `--guarded` adds a value guard and a transfer to each transaction.
 //! `--messages` sends each transaction's bytes to the match's subscribers as a message instead.
+//! `--recorded` records every match, for two stub archives that store at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,8 @@ struct Harness {
     events: Vec<LeaseEvent>,
     task_time: Duration,
     longest_task: Duration,
+    /// Of each archive: its last acknowledgement, and the start of a frame.
+    archives: [(UploadAcknowledgement, Vec<u8>); 2],
 }
 
 impl Harness {
@@ -45,6 +48,7 @@ impl Harness {
 
     fn run_tasks(&mut self) {
         loop {
+            self.upload_recordings();
             while let Some(action) = self.engine.poll_ledger_action() {
                 match action {
                     LedgerAction::Connect(_) => {
@@ -64,6 +68,24 @@ impl Harness {
             self.task_time += read_cpu_time() - start;
             self.longest_task = self.longest_task.max(read_cpu_time() - start);
         }
+    }
+
+    fn upload_recordings(&mut self) {
+        let start = read_cpu_time();
+        self.engine.collect_recordings(self.now);
+        for (index, (acknowledgement, stream)) in self.archives.iter_mut().enumerate() {
+            while let Some(payload) = self.engine.take_archive_payload(index, self.now) {
+                acknowledgement.received_bytes += payload.len() as u64;
+                stream.extend(payload);
+                let mut rest = &stream[..];
+                while let Ok(Some(_)) = take_frame(&mut rest, MAX_CHUNK_BYTES) {
+                    acknowledgement.stored_count += 1;
+                }
+                stream.drain(..stream.len() - rest.len());
+                self.engine.handle_archive_acknowledgement(index, *acknowledgement, self.now);
+            }
+        }
+        self.task_time += read_cpu_time() - start;
     }
 
     fn handle_request(&mut self, request: LedgerRequest) {
@@ -188,7 +210,7 @@ fn create_notice(index: usize) -> LeaseEvent {
             has_standby: false,
             reassigns: false,
             recovery_timeout_ms: None,
-            is_recorded: false,
+            is_recorded: has_flag("--recorded"),
             program: None,
         },
         byte_count: count_grant_bytes(grant.keys.get_keys(), grant.records.get_value_bytes()),
@@ -259,7 +281,10 @@ fn start_harness(match_count: usize, subscriber_count: usize) -> Harness {
         }],
         task_time: Duration::ZERO,
         longest_task: Duration::ZERO,
+        archives: Default::default(),
     };
+    harness.engine.configure_archives(harness.archives.len(), usize::MAX);
+    (0..harness.archives.len()).for_each(|index| harness.engine.set_archive_connected(index, true));
     harness.run_tasks();
     harness.events.extend((0..match_count).map(create_notice));
     harness.seal_block();
@@ -308,14 +333,17 @@ fn append_guarded_transfer(operations: &mut Vec<u8>, rng: &mut SmallRng) {
         .encode(operations);
 }
 
+fn has_flag(flag: &str) -> bool {
+    std::env::args().any(|argument| argument == flag)
+}
+
 fn main() {
-    let has_flag = |flag| std::env::args().any(|argument| argument == flag);
     let flags = (has_flag("--guarded"), has_flag("--messages"));
     let arguments: Vec<usize> =
         std::env::args().skip(1).filter_map(|text| text.parse().ok()).collect();
     let [match_count @ (1..), batch_size @ (1..), ..] = arguments[..] else {
         eprintln!(
-            "usage: measure_engine MATCHES UPDATES_PER_TRANSACTION [SUBSCRIBERS] [--guarded] [--messages]"
+            "usage: measure_engine MATCHES UPDATES_PER_TRANSACTION [SUBSCRIBERS] [--guarded] [--messages] [--recorded]"
         );
         std::process::exit(2);
     };
@@ -368,11 +396,12 @@ fn main() {
     assert!(flags.1 || after.applied_updates - before.applied_updates >= update_count as u64);
     let checkpoint_count = after.committed_checkpoints - before.committed_checkpoints;
     println!(
-        "{:.2} ns per update, {:.2} us per checkpoint, longest task {:.2} ms, {:.1}% of a core, {subscriber_bytes} bytes to subscribers",
+        "{:.2} ns per update, {:.2} us per checkpoint, longest task {:.2} ms, {:.1}% of a core, {subscriber_bytes} bytes to subscribers, {} to an archive",
         apply_time.as_nanos() as f64 / update_count as f64,
         harness.task_time.as_secs_f64() * 1e6 / checkpoint_count.max(1) as f64,
         harness.longest_task.as_secs_f64() * 1e3,
         (apply_time + harness.task_time).as_secs_f64() * 1e5 / MEASURED_MS as f64,
+        harness.archives[0].0.received_bytes,
     );
 }
 

@@ -73,7 +73,7 @@ impl State {
 
     /// Returns the heights that restores have skipped since `height`. A deadline that is derived from
     /// that height is later by as many.
-    pub(crate) fn count_skipped_blocks(&self, height: Height) -> u64 {
+    pub fn count_skipped_blocks(&self, height: Height) -> u64 {
         let restores = self.maps.restores.restores.iterate_from(&[]).map(|(key, value)| {
             let generation = u64::from_be_bytes(key.try_into().expect("the key is a u64"));
             let (backup_height, _): (u64, u64) = ByteMap::decode_stored(value);
@@ -84,6 +84,14 @@ impl State {
             }
         });
         restores.sum()
+    }
+
+    /// Returns the greatest height up to `height` that this chain shares with any that it has replaced.
+    pub fn find_shared_height(&self, height: Height) -> Height {
+        let next_generation = encode_tuple(&[height.0 / GENERATION_HEIGHTS + 1]);
+        let restore = self.maps.restores.restores.iterate_from(&next_generation).next();
+        let backup_end = restore.map(|(_, value)| ByteMap::decode_stored::<(u64, u64)>(value));
+        backup_end.map_or(height, |(backup_height, _)| height.min(Height(backup_height)))
     }
 
     /// Returns the height at which `RESUMABLE_BLOCKS` have passed since `end`.

@@ -27,6 +27,7 @@ mod payments;
 mod prefixes;
 mod privacy;
 mod query;
+mod recordings;
 mod records;
 mod restore;
 mod retention;
@@ -48,6 +49,7 @@ pub use import::check_import;
 pub use listing::Listing;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;
+pub use recordings::RecordedDelegation;
 pub use rules::Rules;
 pub use snapshot::{
     CreateStore, StoreId, create_memory_store, discard_pages, has_rows_format, is_corrupt_snapshot,

@@ -40,6 +40,9 @@ pub(crate) async fn run_operation(
     request: OperationRequest,
     transport: &mut impl Transport,
 ) -> Result<(), Closed> {
+    if let NodeOperation::UploadRecordings | NodeOperation::CopyRecordings = request.operation {
+        return node.transfer_recordings(nonce, request, transport).await;
+    }
     let OperationRequest { id, key, proof, operation } = request;
     let refuse = |error| Closed(Some(error));
     check_administrator(node, nonce, key, &proof).await.map_err(refuse)?;
@@ -64,6 +67,9 @@ pub(crate) async fn run_operation(
             let stream = archive.open_recovery_stream(height).map_err(refuse)?;
             let result = send_chunks(transport, id, |output| stream.write_stream(output)).await?;
             state_hash = result.map_err(|error| refuse(archive.report_read_error(&error)))?;
+        }
+        NodeOperation::UploadRecordings | NodeOperation::CopyRecordings => {
+            unreachable!("they need no administrator")
         }
         NodeOperation::Backup => {
             let result =

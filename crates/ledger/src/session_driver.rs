@@ -54,15 +54,21 @@ impl SessionDriver {
     }
 
     pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
-        if let LedgerRequest::Query { id, consistency, query: Query::History(query) } = request {
-            self.session.discard_token();
+        let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
+        if let LedgerRequest::Query {
+            id,
+            consistency,
+            query: query @ (Query::History(_) | Query::Recording(_)),
+        } = request
+        {
             let queries = self.history_queries.get_or_insert_default();
-            if let Err(error) = queries.add_query(&self.node, (id, consistency), query) {
+            let result = (self.session.take_token(view))
+                .and_then(|token| queries.add_query(&self.node, (id, consistency), (query, token)));
+            if let Err(error) = result {
                 self.session.handle_response(LedgerResponse::Refused { id, error });
             }
             return;
         }
-        let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
         self.session.handle_request(read_clock(), view, request, byte_count);
         self.send_commands();
     }

@@ -172,6 +172,10 @@ pub struct ArchiveStatus {
     pub oldest_backup_height: Option<Height>,
     /// It has synced the changes of the voters' log entries up to this index.
     pub stored_log_index: u64,
+    /// The first half of the key that signs its `NodeOperation::CopyRecordings`.
+    pub copy_key_prefix: [u8; 16],
+    /// It has yet to copy what the other archives have of its recordings' gaps.
+    pub lacks_recordings: bool,
 }
 
 /// `archives` are the addresses of those that the caller knows.

@@ -68,6 +68,17 @@ pub struct RecordingPage {
     pub progress: RecordingProgress,
 }
 
+impl RecordingPage {
+    /// Returns about the size of its contents, which is 0 only without any.
+    pub fn count_bytes(&self) -> usize {
+        let count_state_bytes = |state: &RecordedState| {
+            let Snapshot { keys, records, .. } = &*state.snapshot;
+            size_of::<Snapshot>() + keys.get_keys().get_text_bytes() + records.get_value_bytes()
+        };
+        self.entries.len() + self.state.as_ref().map_or(0, count_state_bytes)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedState {
     pub time_ms: u64,

@@ -60,6 +60,12 @@ impl NodeConnection {
         }
     }
 
+    /// For an operation that has replaced the protocol of the connection.
+    pub async fn exchange_payload(&mut self, payload: &[u8]) -> Result<Vec<u8>> {
+        write_frame(&mut self.writer, payload).await?;
+        Ok(self.reader.read_frame().await?.context("the node closed the connection")?.into())
+    }
+
     pub async fn get_status(&mut self) -> Result<NodeStatus> {
         match self.send_request(&LedgerRequest::Status { id: 0 }).await? {
             LedgerResponse::Status { status, .. } => Ok(status),

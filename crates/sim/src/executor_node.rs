@@ -15,6 +15,7 @@ use leasehold_protocol::{Body, GroupEpoch, GroupId, NodeIndex, SignedTransaction
 use leasehold_runtime::CompileError;
 use rand::Rng;
 
+use crate::archive_links::ArchiveLinks;
 use crate::cluster::{ProcessIndex, get_executor_name, parse_address};
 use crate::context::{Context, Phase};
 use crate::genesis::{CHAIN_ID, get_key};
@@ -24,6 +25,7 @@ use crate::program::instantiate_program;
 pub struct ExecutorNode {
     process: ProcessIndex,
     pub engine: Engine,
+    archive_links: ArchiveLinks,
     voter_connections: [Option<ConnectionId>; VOTER_COUNT],
     clients: BTreeMap<ConnectionId, engine::ConnectionId>,
     /// The connections to standbys, and whether each has completed its handshake.
@@ -63,9 +65,11 @@ impl ExecutorNode {
             versions: context.draw_release(process),
             predecessor,
         };
+        let mut engine = Engine::new(config);
         Self {
             process,
-            engine: Engine::new(config),
+            archive_links: ArchiveLinks::start(&mut engine),
+            engine,
             voter_connections: [None; VOTER_COUNT],
             clients: BTreeMap::new(),
             streams: BTreeMap::new(),
@@ -78,7 +82,12 @@ impl ExecutorNode {
         }
     }
 
-    pub fn record_counters(&self, context: &mut Context) {
+    pub fn record_exit(mut self, context: &mut Context) {
+        self.record_counters(context);
+        self.archive_links.record_losses(context, &mut self.engine);
+    }
+
+    fn record_counters(&self, context: &mut Context) {
         let counters = self.engine.get_status(Time::ZERO).counters;
         for (name, count) in [
             ("executor.applied_tick", counters.applied_ticks),
@@ -212,6 +221,7 @@ impl ExecutorNode {
         }
         context.network.packet_filter.has_segment_limit[self.process] =
             self.engine.needs_small_packets(now);
+        self.archive_links.flush_uploads(context, self.process, &mut self.engine, now);
         while let Some(action) = self.engine.poll_ledger_action() {
             context.write_trace(self.process, format_args!("{action:?}"));
             match action {

@@ -1,6 +1,7 @@
 //! Runs the real consensus, ledger, executor and SDK logic in one thread, from a seed, under
 //! faults, and checks the promises. Only sockets, disks, clocks and threads are simulated.
 
+mod archive_links;
 mod bandwidth;
 mod checker;
 mod client_node;

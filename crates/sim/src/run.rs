@@ -263,6 +263,7 @@ impl Run {
         executors.for_each(|index| self.world.stop_process(index));
         let Context { mut counters, checker, event_count, .. } = self.world.context;
         checker.check_outcome_feed();
+        checker.check_recordings(&mut counters);
         counters.extend([("run.blocks", checker.get_height().0), ("run.events", event_count)]);
         RunSummary { counters, state_hash: checker.get_state().get_hash() }
     }

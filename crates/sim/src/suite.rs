@@ -120,6 +120,8 @@ const RARE_PATHS: &[&str] = &[
     "upgrade.committed",
     "upgrade.failed",
     "upgrade.inherited",
+    "recording.entry",
+    "recording.entry_outlived_a_holder",
     "recovery.after_expiry",
     "recovery.after_revoke",
     "recovery.closed_as_final",

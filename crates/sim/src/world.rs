@@ -115,7 +115,7 @@ impl World {
             Program::Stopped(disk) => disk,
             Program::Ledger(node) => node.crash(context),
             Program::Executor(node) => {
-                node.record_counters(context);
+                node.record_exit(context);
                 context.checker.revokes.record_exit(index);
                 Disk::default()
             }

@@ -18,7 +18,7 @@ use serde_json::{Value, from_value};
 use crate::history::{restore_backup, run_command};
 use crate::support::*;
 
-const ARCHIVES: [NodeId; 2] = [NodeId::Archive(0), NodeId::Archive(1)];
+pub const ARCHIVES: [NodeId; 2] = [NodeId::Archive(0), NodeId::Archive(1)];
 
 fn add_archives(options: &mut ClusterOptions) {
     options.archive_count = 2;
@@ -106,7 +106,7 @@ async fn compare_archives(system: &System, oldest_height: u64) -> Result<Vec<Cha
 }
 
 /// Writes until every voter has a restart point above the current height.
-async fn fill_logs(system: &System, prefix: &str) -> Result<usize> {
+pub async fn fill_logs(system: &System, prefix: &str) -> Result<usize> {
     for index in 0..110 {
         system.client.write(Transaction::new().put(format!("{prefix}/{index}"), [7; 2000])).await?;
     }
@@ -123,7 +123,7 @@ fn has_logged(system: &System, node: NodeId, text: &str) -> bool {
     system.read_log_tail(node, 10_000).contains(text)
 }
 
-fn reconfigure_node(
+pub fn reconfigure_node(
     system: &System,
     node: NodeId,
     change: impl Fn(&mut LedgerConfig),

@@ -26,13 +26,24 @@ pub fn run_command(system: &System, principal: &str, line: &str) -> Result<Strin
 
 /// Does for a local cluster what `restore` and `manage install` do, except on `EXECUTORS[1]`.
 pub fn restore_backup(system: &System, file_name: &str) -> Result<Profile> {
+    restore_backup_with(system, file_name, || Ok(()))
+}
+
+/// Calls `prepare_disks` while the ledger nodes are stopped.
+pub fn restore_backup_with(
+    system: &System,
+    file_name: &str,
+    prepare_disks: impl FnOnce() -> Result<()>,
+) -> Result<Profile> {
     let (directory, ledgers) = (system.get_directory(), Vec::from_iter(system.list_ledgers()));
     let old_genesis = GenesisFile::load(&directory.join("genesis.toml"))?;
     let (chain_id, old_chain_id) = (ChainId(rand::random()), old_genesis.chain_id);
+    let chain_id = old_chain_id.derive_restored_id(chain_id);
     let backup = Some(HashedFile::compute(&directory.join(file_name))?);
     let genesis =
         GenesisFile { chain_id, backup, generation: 1, principals: Vec::new(), ..old_genesis };
     ledgers.iter().try_for_each(|&node| system.wipe_node(node))?;
+    prepare_disks()?;
     system.kill_node(EXECUTORS[0])?;
     genesis.save(&directory.join("genesis.toml"))?;
     let path = &system.get_node(EXECUTORS[0]).config;

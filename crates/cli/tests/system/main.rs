@@ -29,6 +29,8 @@ mod program_isolation;
 mod programs;
 mod quotas;
 mod record_store;
+mod recording_access;
+mod recordings;
 mod regions;
 mod relays;
 mod slow_links;

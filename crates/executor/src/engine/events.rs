@@ -348,6 +348,7 @@ impl Engine {
                 let is_served = self.delegations.find_index(number).is_some();
                 self.counters.reverted_delegations += u64::from(is_served && end.is_reverted);
                 self.recoveries.remove_offer(number);
+                self.finish_recording(number, now);
                 match end.continuation {
                     Continuation::Recoverable => {
                         self.retain_delegation(number, &CloseReason::Ended(end), now)
@@ -424,6 +425,7 @@ impl Engine {
         self.programs.complete_block(now);
         self.voters.transfers.loader.complete_block();
         self.discard_unoffered();
+        self.limit_replica_recordings();
         self.voters.continue_transfers(now);
         if self.lease.is_draining() && !self.feed.has_pending_blocks() {
             self.request_moves();

@@ -199,6 +199,7 @@ impl Engine {
     pub(super) fn end_group(&mut self, id: GroupId, now: Time) {
         self.update_standby(now, |standby, context| {
             standby.groups.remove_group(context, id, false);
+            standby.replicas.end_recordings(context, id);
             standby.replicas.discard_replica(context, id);
         });
     }

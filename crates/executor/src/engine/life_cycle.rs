@@ -107,6 +107,7 @@ impl Engine {
             if *number > self.delegations[index].machine.get_keys().get_addition_count()
                 && let Some(entry) = self.delegations.apply_addition(index, addition, buffer, now)
             {
+                self.channels.annotate_entry(&mut self.delegations[index], None, now);
                 self.channels.replicate_entry(&self.delegations[index], LogEntry::Addition(entry));
                 work_bytes += entry.writes.len();
                 self.channels.interrupt_replays(&mut self.delegations, index);
@@ -126,6 +127,7 @@ impl Engine {
         self.recoveries.record_attempt(self.delegations[index].assignment.number);
         self.channels.presence.add_delegation(index, &mut self.delegations[index]);
         self.programs.add_match(self.delegations.get_incarnation(index), &self.delegations[index]);
+        self.start_recording(index, now);
         if let Some((group, (standby, mut context))) = group.zip(self.borrow_standby(now)) {
             standby.groups.add_member(&mut context, group, index);
         }

@@ -11,6 +11,7 @@
 //! | `HandBacks` | The progress of each revoked delegation, without which its standby takes over |
 //! | `RevokeDeadlines` | The recent block times, and the automatic revokes that they may force to revert early |
 //! | `Recoveries` | The frozen state of reverted delegations |
+//! | `Recordings` | The recorded transactions that some archive lacks |
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels, tokens and presence, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
@@ -28,6 +29,7 @@ mod hand_backs;
 mod ledger;
 mod life_cycle;
 mod programs;
+mod recordings;
 mod recovery;
 mod requests;
 mod revoke_ranges;
@@ -62,13 +64,14 @@ use self::ledger::lease::LeaseKeeper;
 use self::ledger::voters::Voters;
 pub use self::programs::{Compilation, CompilationJob, ProgramFaults};
 use self::programs::{ProgramHost, Programs, TickContext};
+use self::recordings::Recordings;
 use self::recovery::Recoveries;
 pub use self::requests::turn::MAX_QUEUE_DELAY;
 use self::requests::turn::Turn;
 use self::standby::Standby;
 pub use self::standby::{StreamAction, StreamId};
 use self::state::delegations::Delegations;
-pub use self::status::{Counters, EngineStatus};
+pub use self::status::{Counters, EngineStatus, RecordingStatus};
 use self::unreachable::UnreachableReports;
 use self::utilization::UtilizationMeter;
 use self::withdrawals::AutomaticRevokes;
@@ -148,6 +151,7 @@ pub struct Engine {
     /// Those that a new route gets again, each with the feed's height at its transmission.
     relayed_transactions: Vec<(Height, Bytes)>,
     recoveries: Recoveries,
+    recordings: Recordings,
     transition: Transition,
     counters: Counters,
     utilization: UtilizationMeter,
@@ -173,6 +177,7 @@ impl Engine {
             deadlines: RevokeDeadlines::default(),
             relayed_transactions: Vec::new(),
             recoveries: Recoveries::default(),
+            recordings: Recordings::default(),
             standby: Standby::default(),
             programs: Programs::new(match config.is_simulated {
                 true => ProgramHost::create_simulated(config.seed),
@@ -535,6 +540,7 @@ impl Engine {
             replica_count: self.standby.replicas.count_members(),
             replica_bytes: self.standby.replicas.count_value_bytes(),
             retained_count: self.recoveries.count_retained(),
+            recordings: self.recordings.get_status(),
             connection_count: self.channels.connections.len(),
             commit_lag: now - self.delegations.schedule.find_oldest_change(),
             counters: Counters {

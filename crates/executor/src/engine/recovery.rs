@@ -177,6 +177,7 @@ impl Engine {
         // Unlike `Moved`, this continues here if no other executor has registered again yet.
         let ending = retained.failure.unwrap_or(Ending::Rebalanced);
         self.delegations.end_delegation(index, ending, Urgency::Final);
+        self.finish_recording(member.notice.number, now);
     }
 
     /// Ends a row that was just loaded, if it is that of an offer. Returns whether it is.

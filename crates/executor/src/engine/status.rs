@@ -43,6 +43,17 @@ pub struct Counters {
     pub dropped_program_log_lines: u64,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecordingStatus {
+    pub connected_archive_count: usize,
+    /// The chunks that some archive lacks, and those of the replicas.
+    pub retained_bytes: usize,
+    /// Those of the former that every archive lacks.
+    pub unarchived_bytes: usize,
+    /// The total of such chunks that the byte limit has dropped.
+    pub dropped_bytes: u64,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct EngineStatus {
     pub lease: Option<LeaseId>,
@@ -70,6 +81,7 @@ pub struct EngineStatus {
     pub replica_bytes: u64,
     /// The frozen states that wait for the offer of a recovery.
     pub retained_count: usize,
+    pub recordings: RecordingStatus,
     pub connection_count: usize,
     /// The age of the oldest applied transaction that is not committed.
     pub commit_lag: Duration,

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 use tokio::sync::mpsc;
 
 use super::Event;
+use super::archive_links::ArchiveLinks;
 use super::busy_notices;
 use super::client::{Client, Context};
 use super::compiler::Compiler;
@@ -61,6 +62,8 @@ const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
 /// How long a drained executor keeps sending its last messages.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it then waits for an archive to store its recordings.
+const RECORDING_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 type ClientIndex = usize;
 
@@ -81,6 +84,7 @@ pub(super) struct EventLoop {
     buffered_bytes: usize,
     throttle: OutputThrottle,
     links: Links,
+    archive_links: ArchiveLinks,
     datagrams: Datagrams,
     streams: Streams,
     write_thread: Option<WriteThread>,
@@ -103,7 +107,12 @@ impl EventLoop {
         engine: Engine,
         poll: Poll,
         tls: Option<Arc<ServerConfig>>,
-        (links, streams, write_thread): (Links, Streams, Option<WriteThread>),
+        (links, archive_links, streams, write_thread): (
+            Links,
+            ArchiveLinks,
+            Streams,
+            Option<WriteThread>,
+        ),
         events: mpsc::Receiver<Event>,
         huge_pages: HugePagePolicy,
     ) -> io::Result<Self> {
@@ -133,6 +142,7 @@ impl EventLoop {
             buffered_bytes: 0,
             throttle: OutputThrottle::default(),
             links,
+            archive_links,
             datagrams: Datagrams::new(config.voters.len()),
             streams,
             write_thread,
@@ -179,6 +189,15 @@ impl EventLoop {
                 || self.context.engine.has_held_output()
                 || self.clients.iter().any(|entry| entry.1.has_unsent_output()))
         {
+            self.run_round(&mut events, exit_at)?;
+        }
+        self.context.engine.collect_recordings(self.context.now);
+        let exit_at = self.context.now + RECORDING_EXIT_TIMEOUT;
+        while self.context.engine.has_unarchived_chunks() {
+            if self.context.now >= exit_at || self.signal_counts.iter().any(|&count| count > 1) {
+                tracing::error!("exiting with recorded transactions that no archive has stored");
+                break;
+            }
             self.run_round(&mut events, exit_at)?;
         }
         tracing::info!("the executor has drained");
@@ -440,6 +459,7 @@ impl EventLoop {
         }
         self.streams.flush_streams(&mut self.context);
         self.datagrams.send_echoes(&mut self.context.engine);
+        self.archive_links.send_recordings(&mut self.context.engine, self.context.now);
         while let Some(action) = self.context.engine.poll_ledger_action() {
             self.links.set_segment_limit(self.context.engine.needs_small_packets(self.context.now));
             match action {
@@ -486,6 +506,9 @@ impl EventLoop {
                 }
                 LinkEvent::Disconnected => engine.handle_ledger_disconnected(node),
             },
+            Event::Archive { index, event } => {
+                self.archive_links.handle_event(index, event, engine, *now)
+            }
             Event::TcpAnswer { node, send_time } => engine.handle_tcp_answer(node, send_time, *now),
             Event::StreamSocket { id, socket } => {
                 self.streams.handle_socket(id, socket, self.poll.registry(), &mut self.context);

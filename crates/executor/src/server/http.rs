@@ -124,6 +124,9 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("unprotected_delegations", "Delegations that asked for a standby and have none", status.unprotected_count as f64),
         ("replica_delegations", "Delegations that this executor stands by for", status.replica_count as f64),
         ("replica_bytes", "The size of their values", status.replica_bytes as f64),
+        ("connected_archives", "The archives that take its recordings", status.recordings.connected_archive_count as f64),
+        ("recording_bytes", "Recorded bytes that it keeps for some archive, also as a standby", status.recordings.retained_bytes as f64),
+        ("unarchived_recording_bytes", "Recorded bytes that no archive has stored", status.recordings.unarchived_bytes as f64),
         ("programs", "Programs that are compiled or being compiled", status.program_count as f64),
         ("connections", "Client connections", status.connection_count as f64),
     ];
@@ -154,6 +157,7 @@ fn encode_metrics(status: &EngineStatus) -> String {
         ("applied_ticks", "Ticks of programs that were applied", totals.applied_ticks),
         ("missed_ticks", "Ticks that were skipped for being a period late", totals.missed_ticks),
         ("failed_ticks", "Ticks that returned an error, trapped, or exceeded a limit or a quota", totals.failed_ticks),
+        ("dropped_recording_bytes", "Recorded bytes that exceeded max_recording_bytes before an archive stored them", status.recordings.dropped_bytes),
         ("dropped_program_log_lines", "Log lines of programs above the rate limit", totals.dropped_program_log_lines),
     ];
     let mut registry = Registry::with_prefix("leasehold_executor");

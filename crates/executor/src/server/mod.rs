@@ -4,6 +4,7 @@
 //! moves bytes to and from the voters, and serves HTTP and signals. It decides nothing, so a stuck
 //! event loop renews no lease.
 
+mod archive_links;
 mod busy_notices;
 mod client;
 mod compiler;
@@ -32,6 +33,7 @@ use mio::{Poll, Waker};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
+use self::archive_links::{ArchiveEvent, ArchiveLinks};
 pub use self::compiler::{COMPILER_COMMAND, run_compiler};
 use self::event_loop::{EventLoop, WAKER_TOKEN};
 use self::lease_file::LeaseFile;
@@ -42,6 +44,7 @@ use self::write_thread::WriteThread;
 use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus, StreamId};
 
 const EVENT_QUEUE_LENGTH: usize = 64;
+const DEFAULT_MAX_RECORDING_BYTES: usize = 256 << 20;
 const HTTP_LIMITS: ListenerLimits =
     ListenerLimits { max_connections: 64, max_connections_per_host: 16 };
 
@@ -51,6 +54,10 @@ enum Event {
         node: NodeIndex,
         generation: u64,
         event: LinkEvent,
+    },
+    Archive {
+        index: usize,
+        event: ArchiveEvent,
     },
     TcpAnswer {
         node: NodeIndex,
@@ -92,7 +99,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let lease_file =
         config.lease_file.as_deref().map(|path| LeaseFile::open(path, config.chain_id));
     let mut lease_file = lease_file.transpose()?.flatten();
-    let engine = Engine::new(EngineConfig {
+    let mut engine = Engine::new(EngineConfig {
         name: config.name.clone(),
         address: config.advertised_address.clone(),
         public_address: config.get_public_address(),
@@ -109,6 +116,8 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
         versions: leasehold_protocol::VersionRange::SUPPORTED,
         predecessor: lease_file.as_ref().and_then(|file| file.predecessor),
     });
+    let max_recording_bytes = config.max_recording_bytes.unwrap_or(DEFAULT_MAX_RECORDING_BYTES);
+    engine.configure_archives(config.archives.len(), max_recording_bytes);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("executor-links")
@@ -152,13 +161,14 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let has_spare_core = std::thread::available_parallelism()?.get() > 1;
     let write_thread =
         has_spare_core.then(|| WriteThread::start_thread(sender.waker.clone())).transpose()?;
+    let archive_links = ArchiveLinks::start(&config, &connector, runtime.handle(), &sender)?;
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
     let result = EventLoop::new(
         &config,
         engine,
         poll,
         tls,
-        (links, streams, write_thread),
+        (links, archive_links, streams, write_thread),
         events,
         huge_pages,
     )?

@@ -14,6 +14,7 @@ mod watch;
 pub(crate) mod watch_cache;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use identity::Identity;
@@ -22,7 +23,7 @@ use leasehold_ledger_state::has_payload;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{
-    Answer, Body, Error, PrincipalId, Query, Receipt, SignedTransaction, Time,
+    Answer, Body, Error, PrincipalId, Query, Receipt, SignedTransaction, Time, Token,
 };
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
@@ -200,9 +201,9 @@ impl Session {
         self.responses.extend(result.err().map(|error| LedgerResponse::Refused { id, error }));
     }
 
-    /// For a request that the driver answers itself, so that its token does not apply to the next.
-    pub fn discard_token(&mut self) {
-        self.next_token = None;
+    /// For a request that the driver answers itself. Returns `None` unless its token is valid.
+    pub fn take_token(&mut self, view: &View) -> Result<Option<Arc<Token>>, Error> {
+        self.tokens.verify_token(self.next_token.take().as_ref(), &view.state)
     }
 
     /// Takes an `Output::Respond` of the sequencer.

@@ -2,7 +2,9 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use leasehold_archive::recordings::Recordings;
 use leasehold_archive::{Archive, Progress};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -10,7 +12,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-pub(super) struct ArchiveMetrics(pub Arc<Archive>);
+pub(super) struct ArchiveMetrics(pub Arc<Archive>, pub Arc<Recordings>);
 
 impl fmt::Debug for ArchiveMetrics {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -21,6 +23,7 @@ impl fmt::Debug for ArchiveMetrics {
 impl Collector for ArchiveMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Progress { status, block_bytes, has_block_gap, .. } = self.0.get_progress();
+        let counters = &self.1.counters;
         let gauges = [
             (
                 "leasehold_archive_serving",
@@ -57,6 +60,21 @@ impl Collector for ArchiveMetrics {
                 "1 if the blocks cover less than block_retention",
                 Some(has_block_gap.into()),
             ),
+            (
+                "leasehold_archive_recording_bytes",
+                "Size of the recordings",
+                Some(counters.byte_count.load(Ordering::Relaxed)),
+            ),
+            (
+                "leasehold_archive_recordings_copied",
+                "1 once the archive has copied what its peers had of its recordings' gaps",
+                Some(self.1.is_reconciled().into()),
+            ),
+            (
+                "leasehold_archive_recordings_with_holes",
+                "Recordings that lack a committed transaction which no archive or executor has supplied",
+                self.1.find_hole_count(),
+            ),
         ];
         for (name, help, value) in gauges {
             if let Some(value) = value {
@@ -64,9 +82,26 @@ impl Collector for ArchiveMetrics {
                 ConstGauge::new(value as i64).encode(descriptor)?;
             }
         }
-        let (name, help) =
-            ("leasehold_archive_read_errors", "Requests that failed to read the disk");
-        let descriptor = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
-        ConstCounter::new(self.0.get_read_error_count()).encode(descriptor)
+        let totals = [
+            (
+                "leasehold_archive_read_errors",
+                "Requests that failed to read the disk",
+                self.0.get_read_error_count() + counters.read_error_count.load(Ordering::Relaxed),
+            ),
+            (
+                "leasehold_archive_recording_evictions",
+                "Recordings that max_recording_bytes_per_owner has removed or shortened",
+                counters.eviction_count.load(Ordering::Relaxed),
+            ),
+            (
+                "leasehold_archive_copied_recording_chunks",
+                "Parts of recordings that it has copied from another archive",
+                counters.copied_chunk_count.load(Ordering::Relaxed),
+            ),
+        ];
+        totals.into_iter().try_for_each(|(name, help, total)| {
+            let descriptor = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            ConstCounter::new(total).encode(descriptor)
+        })
     }
 }

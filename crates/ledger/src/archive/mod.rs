@@ -4,6 +4,7 @@ mod log_retention;
 mod metrics;
 mod peers;
 mod queries;
+mod recordings;
 
 use std::sync::Arc;
 use std::thread;
@@ -23,6 +24,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_log};
 pub(crate) use self::queries::HistoryQueries;
+use self::recordings::RecordingsHandle;
 use crate::NodeHandle;
 
 const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -35,6 +37,7 @@ const MAX_UNSENT_BYTES: usize = 512 << 20;
 pub(crate) struct ArchiveHandle {
     pub archive: Arc<Archive>,
     inputs: Sender<Input>,
+    recordings: RecordingsHandle,
     /// One permit for each thread that may read the disk.
     readers: Arc<Semaphore>,
     unsent_bytes: Arc<Semaphore>,
@@ -58,13 +61,15 @@ impl ArchiveHandle {
         config: &LedgerConfig,
         chain_id: ChainId,
         registry: &mut Registry,
-        report_failure: impl FnOnce(anyhow::Error) + Send + 'static,
+        report_failure: impl FnOnce(anyhow::Error) + Clone + Send + 'static,
     ) -> anyhow::Result<Option<Self>> {
         if !config.is_archive() {
             return Ok(None);
         }
         let archive = Arc::new(open_archive(config, chain_id)?);
-        registry.register_collector(Box::new(metrics::ArchiveMetrics(archive.clone())));
+        let recordings = RecordingsHandle::start(config, chain_id, report_failure.clone())?;
+        let metrics = metrics::ArchiveMetrics(archive.clone(), recordings.recordings.clone());
+        registry.register_collector(Box::new(metrics));
         let peers = peers::create_peers(config, chain_id, Handle::current())?;
         let fetch_height = peers::create_height_fetcher(config, chain_id, Handle::current())?;
         let (archiver, inputs) = Archiver::new(archive.clone(), config.index, fetch_height);
@@ -74,18 +79,21 @@ impl ArchiveHandle {
         let reader_count = (thread::available_parallelism()?.get() / 2).clamp(2, 16);
         let [readers, unsent_bytes] =
             [reader_count, MAX_UNSENT_BYTES].map(|count| Arc::new(Semaphore::new(count)));
-        Ok(Some(Self { archive, inputs, readers, unsent_bytes }))
+        Ok(Some(Self { archive, inputs, recordings, readers, unsent_bytes }))
     }
 
     /// Waits while the archiver is behind, so that it misses no block. No voter waits for this node.
     pub fn store_block(&self, log_index: LogIndex, block: Arc<BlockRecord>) {
         // The receiver is gone only if the node is stopping.
-        drop(self.inputs.send(Input::Block(log_index, block)));
+        for inputs in [&self.recordings.blocks, &self.inputs] {
+            drop(inputs.send(Input::Block(log_index, block.clone())));
+        }
     }
 
     /// Returns once the archiver holds no state.
     pub fn release_states(&self) {
         let (sender, released) = crossbeam_channel::bounded(0);
+        drop(self.recordings.blocks.send(Input::ReleaseStates(sender.clone())));
         drop(self.inputs.send(Input::ReleaseStates(sender)));
         _ = released.recv();
     }
@@ -100,9 +108,12 @@ impl NodeHandle {
     }
 
     pub(crate) fn find_archive_status(&self) -> Option<ArchiveStatus> {
-        let status = self.0.archive.as_ref()?.archive.get_progress().status;
+        let ArchiveHandle { archive, recordings, .. } = self.0.archive.as_ref()?;
+        let status = archive.get_progress().status;
+        let (copy_key_prefix, lacks_recordings) =
+            (recordings.copy_key_prefix, !recordings.recordings.is_reconciled());
         let is_serving = status.is_serving && self.get_view().is_recovered;
-        Some(ArchiveStatus { is_serving, ..status })
+        Some(ArchiveStatus { is_serving, copy_key_prefix, lacks_recordings, ..status })
     }
 
     /// Fails on an archive that has yet to catch up.

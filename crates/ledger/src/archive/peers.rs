@@ -1,16 +1,19 @@
-//! Requests to an archive or a voter, on its client address. Changes are public, so they need no key.
+//! Requests to an archive or a voter, on its client address. Only recordings need a key.
 
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use leasehold_archive::recordings::{CopyAnswer, CopyRequest, RecordingPeer};
 use leasehold_archive::{FetchLedgerHeight, Peer};
 use leasehold_config::{LedgerConfig, ReplicaAddress};
 use leasehold_net::{Connector, NodeIdentity};
-use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
+use leasehold_protocol::wire::{
+    LedgerRequest, LedgerResponse, NodeOperation, decode_value, encode_value,
+};
 use leasehold_protocol::{
     Answer, ArchiveStatus, ChainId, ChangePage, Consistency, Error, Height, HistoryQuery,
-    NodeIndex, Query,
+    NodeIndex, Query, SigningKey,
 };
 use leasehold_rpc::{NodeConnection, limit_duration};
 use tokio::runtime::Handle;
@@ -28,6 +31,9 @@ pub(super) struct ArchiveClient {
 
 /// For the archiver's thread.
 struct BlockingClient(ArchiveClient, Handle);
+
+/// For the thread that copies recordings.
+struct CopyingClient(ArchiveClient, SigningKey, Handle);
 
 /// Returns a client for each archive but this node.
 pub(super) fn create_clients(
@@ -62,6 +68,18 @@ pub(super) fn create_peers(
     Ok(clients.map(|client| Box::new(BlockingClient(client, runtime.clone())) as _).collect())
 }
 
+pub(super) fn create_recording_peers(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+    key: &SigningKey,
+    runtime: Handle,
+) -> io::Result<Vec<Box<dyn RecordingPeer>>> {
+    let clients = create_clients(config, chain_id)?.into_iter();
+    Ok(clients
+        .map(|client| Box::new(CopyingClient(client, key.clone(), runtime.clone())) as _)
+        .collect())
+}
+
 /// Asks the voters, because this node's own reads would wait for the archiver.
 pub(super) fn create_height_fetcher(
     config: &LedgerConfig,
@@ -85,18 +103,46 @@ pub(super) fn create_height_fetcher(
 }
 
 impl ArchiveClient {
-    /// Any failure closes the connection, and the next request opens another.
-    async fn send_request(&mut self, request: LedgerRequest) -> anyhow::Result<LedgerResponse> {
+    async fn open_connection(&self) -> anyhow::Result<NodeConnection> {
         let connect = async {
             let identity = NodeIdentity::Ledger(self.archive.index);
             let stream = self.connector.connect_to_node(&self.archive.address, identity).await?;
             NodeConnection::from_stream(stream, self.chain_id).await
         };
+        let mut connection = limit_duration(CONNECT_TIMEOUT, connect).await?;
+        connection.set_idle_timeout(IDLE_TIMEOUT);
+        Ok(connection)
+    }
+
+    /// As `send_request`, on a connection that `key` has opened for copying.
+    async fn copy_recordings(
+        &mut self,
+        key: &SigningKey,
+        request: &CopyRequest,
+    ) -> anyhow::Result<CopyAnswer> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => limit_duration(CONNECT_TIMEOUT, connect).await?,
+            None => {
+                let mut connection = self.open_connection().await?;
+                let operation = NodeOperation::CopyRecordings;
+                connection
+                    .send_request(&LedgerRequest::sign_operation(key, &connection.nonce, operation))
+                    .await?;
+                connection
+            }
         };
-        connection.set_idle_timeout(IDLE_TIMEOUT);
+        let payload = connection.exchange_payload(&encode_value(request)).await?;
+        let answer: Result<CopyAnswer, Error> = decode_value(&payload)?;
+        self.connection = Some(connection);
+        Ok(answer?)
+    }
+
+    /// Any failure closes the connection, and the next request opens another.
+    async fn send_request(&mut self, request: LedgerRequest) -> anyhow::Result<LedgerResponse> {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.open_connection().await?,
+        };
         let response = connection.send_request(&request).await?;
         self.connection = Some(connection);
         Ok(response)
@@ -143,5 +189,11 @@ impl Peer for BlockingClient {
 
     fn fetch_page(&mut self, query: HistoryQuery) -> Result<ChangePage, Error> {
         self.1.block_on(self.0.fetch_page(query)).map_err(convert_error)
+    }
+}
+
+impl RecordingPeer for CopyingClient {
+    fn send_request(&mut self, request: &CopyRequest) -> Result<CopyAnswer, Error> {
+        self.2.block_on(self.0.copy_recordings(&self.1, request)).map_err(convert_error)
     }
 }

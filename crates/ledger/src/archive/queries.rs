@@ -1,4 +1,5 @@
-//! Answers `Query::History`. A query first waits for its height, and only then reads its page.
+//! Answers `Query::History` and `Query::Recording`. A query first waits for its height, and only
+//! then reads its page.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use leasehold_archive::Progress;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
 use leasehold_protocol::{
-    Answer, Change, ChangePage, Consistency, Counter, Error, Height, HistoryQuery, Query,
+    Answer, Change, ChangePage, Consistency, Counter, Error, Height, HistoryQuery, Query, Token,
 };
 use tokio::sync::Mutex;
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
@@ -38,9 +39,8 @@ impl HistoryQueries {
         &mut self,
         node: &NodeHandle,
         (id, consistency): (RequestId, Consistency),
-        query: HistoryQuery,
+        (query, token): (Query, Option<Arc<Token>>),
     ) -> Result<(), Error> {
-        query.check_fields()?;
         if self.pending.len() >= MAX_PENDING_QUERIES {
             return Err(report_overload(format!(
                 "the connection has {MAX_PENDING_QUERIES} pending history queries"
@@ -48,14 +48,23 @@ impl HistoryQueries {
         }
         let (node, reader) = (node.clone(), self.reader.clone());
         let answer = async move {
-            node.prepare_history_query(consistency, &query, true).await?;
-            let _reader = reader.lock().await;
-            node.read_history(query).await
+            match query {
+                Query::History(query) => {
+                    node.prepare_history_query(consistency, &query, true).await?;
+                    let _reader = reader.lock().await;
+                    let (height, page) = node.read_history(query).await?;
+                    Ok((height, Answer::History(page)))
+                }
+                Query::Recording(query) => {
+                    let (height, page) =
+                        node.read_recording((consistency, query), token, &reader).await?;
+                    Ok((height, Answer::Recording(page)))
+                }
+                _ => unreachable!("the session answers every other query"),
+            }
         };
         let create_response = move |result: Result<_, _>| match result {
-            Ok((height, page)) => {
-                LedgerResponse::Answer { id, height, answer: Answer::History(page) }
-            }
+            Ok((height, answer)) => LedgerResponse::Answer { id, height, answer },
             Err(error) => LedgerResponse::Refused { id, error },
         };
         self.pending.push(answer.map(create_response).boxed());
@@ -89,13 +98,7 @@ impl NodeHandle {
         query.check_fields()?;
         let (position, is_changes) =
             (query.get_height(), matches!(query, HistoryQuery::Changes { .. }));
-        let mut min_height = match consistency {
-            Consistency::Linearizable => self.confirm_height().await?,
-            Consistency::MinHeight(height) => height,
-            Consistency::AtHeight(_) => {
-                return Err(Error::Invalid("a history query names its own height".to_owned()));
-            }
-        };
+        let mut min_height = self.find_min_height(consistency).await?;
         let (status, readable_height) = {
             let progress = progress.borrow();
             (progress.status, find_readable_height(&progress, query))
@@ -129,6 +132,16 @@ impl NodeHandle {
         })
     }
 
+    pub(super) async fn find_min_height(&self, consistency: Consistency) -> Result<Height, Error> {
+        match consistency {
+            Consistency::Linearizable => self.confirm_height().await,
+            Consistency::MinHeight(height) => Ok(height),
+            Consistency::AtHeight(_) => {
+                Err(Error::Invalid("a history query names its own height".to_owned()))
+            }
+        }
+    }
+
     /// Returns a height that this node has published, and that includes every committed block.
     async fn confirm_height(&self) -> Result<Height, Error> {
         let (height, _) = self.query(Consistency::Linearizable, Query::Parameters, None).await?;
@@ -140,30 +153,36 @@ impl NodeHandle {
         &self,
         query: HistoryQuery,
     ) -> Result<(Height, ChangePage), Error> {
-        let ArchiveHandle { archive, readers, unsent_bytes, .. } = self.get_archive()?;
-        let (archive, readers, unsent_bytes) =
-            (archive.clone(), readers.clone(), unsent_bytes.clone());
+        let archive = self.get_archive()?.archive.clone();
+        self.run_disk_read(move || {
+            let (height, page) = archive.answer_query(&query)?;
+            let changes = page.blocks.iter().flat_map(|block| &block.changes);
+            let byte_count = changes.map(|change| size_of::<Change>() + change.count_bytes()).sum();
+            Ok(((height, page), byte_count))
+        })
+        .await
+    }
+
+    /// `read` returns a page and its size.
+    pub(super) async fn run_disk_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Result<(T, usize), Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let ArchiveHandle { readers, unsent_bytes, .. } = self.get_archive()?;
+        let (readers, unsent_bytes) = (readers.clone(), unsent_bytes.clone());
         // Nothing polls the caller while its client does not read, so it must hold no reader's permit.
         let mut task = JoinSet::new();
         task.spawn(async move {
             let permit = readers.acquire_owned().await;
-            let read = move || (archive.answer_query(&query), permit).0;
-            let (height, page) = spawn_blocking(read).await.unwrap_or_else(report_shutdown)?;
-            let changes = page.blocks.iter().flat_map(|block| &block.changes);
-            let byte_count =
-                changes.map(|change| size_of::<Change>() + change.count_bytes()).sum::<usize>();
+            let read = move || (read(), permit).0;
+            let (page, byte_count) = spawn_blocking(read).await.unwrap_or_else(report_shutdown)?;
             let charged_bytes = if byte_count > SMALL_PAGE_BYTES { byte_count as u32 } else { 0 };
-            let charge = unsent_bytes.try_acquire_many_owned(charged_bytes);
-            Ok((
-                height,
-                page,
-                charge.map_err(|_| {
-                    report_overload("too many pages of history are unsent".to_owned())
-                })?,
-            ))
+            let charge = (unsent_bytes.try_acquire_many_owned(charged_bytes))
+                .map_err(|_| report_overload("too many pages of history are unsent".to_owned()))?;
+            Ok((page, charge))
         });
         let result = task.join_next().await.expect("the set has a task");
-        result.unwrap_or_else(report_shutdown).map(|(height, page, _charge)| (height, page))
+        result.unwrap_or_else(report_shutdown).map(|(page, _charge)| page)
     }
 }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Consistency, Demand, Error, FeedBlock, GrantRange, Height, LeaseId, NodeIndex,
-    NodeStatus, PublicKey, Query, Receipt, SignedTransaction, StateHash, TransactionId,
-    WatchFilter, WriteCredit,
+    NodeStatus, PublicKey, Query, Receipt, SignaturePurpose, SignedTransaction, SigningKey,
+    StateHash, TransactionId, WatchFilter, WriteCredit,
 };
 
 /// Chosen by the client. Responses repeat it, and may arrive in any order.
@@ -120,6 +120,14 @@ pub enum LedgerRequest {
     PublicAddresses,
 }
 
+impl LedgerRequest {
+    /// `nonce` is that of the node's `Hello`.
+    pub fn sign_operation(key: &SigningKey, nonce: &[u8; 16], operation: NodeOperation) -> Self {
+        let proof = key.sign_digest(&SignaturePurpose::Connection.compute_digest(nonce));
+        Self::Operate { id: 0, key: key.get_public_key(), proof: proof.to_vec().into(), operation }
+    }
+}
+
 /// Identifies the encoding of a transaction that travels in parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UploadHeader {
@@ -163,6 +171,10 @@ pub enum NodeOperation {
     /// An archive sends a snapshot and the blocks up to this height in `BackupChunk`s, and then the
     /// hash of that state.
     BackupAtHeight(Height),
+    /// From an executor's key, to an archive. See [`super::ChunkUpload`] for what follows.
+    UploadRecordings,
+    /// From the key in another archive's `ArchiveStatus`, to an archive.
+    CopyRecordings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

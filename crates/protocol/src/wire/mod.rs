@@ -9,6 +9,7 @@
 mod executor;
 mod ledger;
 mod probe;
+mod recording;
 mod relay;
 mod stream;
 
@@ -17,6 +18,7 @@ use std::ops::RangeInclusive;
 pub use executor::*;
 pub use ledger::*;
 pub use probe::*;
+pub use recording::*;
 pub use relay::*;
 use serde::{Deserialize, Serialize};
 pub use stream::*;

@@ -75,6 +75,23 @@ pub enum StreamRecord<'a> {
         member: MemberIndex,
         is_enabled: bool,
     },
+    /// Precedes each transaction and addition of a recorded member, with the fields of its
+    /// [`crate::RecordedEntry`] that the log lacks.
+    Annotation {
+        member: MemberIndex,
+        time_ms: u64,
+        #[serde(with = "serde_bytes")]
+        input: Option<&'a [u8]>,
+    },
+    /// An archive has stored the member's recording up to here.
+    Archived {
+        member: MemberIndex,
+        index: crate::EntryIndex,
+    },
+    /// The member has ended in this term, so the standby uploads what no archive has stored.
+    EndRecording {
+        member: MemberIndex,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

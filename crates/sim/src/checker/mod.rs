@@ -13,6 +13,7 @@ mod messages;
 mod model;
 mod placement;
 mod presence;
+mod recordings;
 mod recoveries;
 mod refusals;
 mod reservations;
@@ -54,6 +55,7 @@ pub struct Checker {
     mirror: changes::SettledMirror,
     log: log::LogHistory,
     leases: leases::LeaseHistory,
+    pub recordings: recordings::RecordingHistory,
     recoveries: recoveries::RecoveryHistory,
     pub refusals: refusals::RefusalHistory,
     pub revokes: revokes::RevokeHistory,
@@ -84,6 +86,7 @@ impl Checker {
             blocks: Vec::new(),
             log: Default::default(),
             leases: Default::default(),
+            recordings: Default::default(),
             recoveries: Default::default(),
             refusals: Default::default(),
             revokes: Default::default(),
@@ -137,6 +140,7 @@ impl Checker {
             self.record_slot_resets(&infos, now);
             self.check_requested_reverts(now, &infos, &transactions, counters);
             self.check_automatic_revokes(&infos, &transactions, counters);
+            self.recordings.record_standbys(&infos, now);
             self.check_failovers(now, &infos);
             self.timers.check_block(&block);
             infos.iter().for_each(|info| self.check_end_cause(info));

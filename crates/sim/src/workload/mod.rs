@@ -87,6 +87,8 @@ pub struct Workload {
 
 /// Returns a request without any option.
 fn create_delegate(name: String, keys: KeyList) -> Delegate {
+    // It draws nothing from the run's generator.
+    let is_recorded = !name.bytes().map(usize::from).sum::<usize>().is_multiple_of(3);
     Delegate {
         name,
         keys,
@@ -104,7 +106,7 @@ fn create_delegate(name: String, keys: KeyList) -> Delegate {
         has_standby: false,
         reassigns: false,
         recovery_timeout_ms: None,
-        is_recorded: false,
+        is_recorded,
         affinity: None,
         program: None,
     }

@@ -8,7 +8,8 @@ use leasehold_protocol::wire::{
     append_value, get_update_cost,
 };
 use leasehold_protocol::{
-    ChainId, Error, GroupId, GroupInfo, Height, LogEntry, PrincipalId, PublicKey, Time,
+    ChainId, DelegationNumber, Error, GroupId, GroupInfo, Height, LogEntry, PrincipalId, PublicKey,
+    Time,
 };
 
 use super::connection::{
@@ -20,6 +21,7 @@ use super::presence::PresenceMonitor;
 use super::tokens::Tokens;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
+use crate::engine::state::recorder::Recorder;
 
 /// A subscriber may get an input's update together with the next tick, if that is this near.
 const MAX_AWAITED_TICK_NS: u64 = 100_000_000;
@@ -41,6 +43,10 @@ pub(in crate::engine) struct Channels {
     pub stream_requests: Vec<(ConnectionId, Box<OpenStream>)>,
     /// The groups whose primary the last turn reported as silent, with the key of a repeated report.
     pub silence_reports: Vec<(GroupId, Option<u64>)>,
+    /// The recorded delegations that have filled a chunk.
+    pub due_recordings: Vec<DelegationNumber>,
+    /// Those of the replicas whose delegation has ended.
+    pub ended_recorders: Vec<Recorder>,
     /// Connections that may hold more output than their limits allow.
     overflowing: Vec<ConnectionId>,
     slow_consumer_count: u64,
@@ -57,6 +63,8 @@ impl Channels {
             gates: Gates::new(),
             stream_requests: Vec::new(),
             silence_reports: Vec::new(),
+            due_recordings: Vec::new(),
+            ended_recorders: Vec::new(),
             overflowing: Vec::new(),
             slow_consumer_count: 0,
         }

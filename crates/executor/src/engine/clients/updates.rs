@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::wire::{StreamRecord, append_update_header, append_value, get_update_cost};
+use leasehold_protocol::wire::{
+    MemberIndex, StreamRecord, append_update_header, append_value, get_update_cost,
+};
 use leasehold_protocol::{KeySet, LogEntry, Time, UpdateCause, UpdateEntry, UpdatePosition};
 
 use super::authorization::Authorization;
@@ -44,11 +46,34 @@ impl Channels {
     }
 
     fn set_update_log(&mut self, delegation: &mut Delegation, log: Option<Box<UpdateLog>>) {
-        if let Some(GateMember { gate, member }) = delegation.gate_member {
-            let record = StreamRecord::KeepUpdates { member, is_enabled: log.is_some() };
-            self.gates[gate.into()].append_record(member, &record);
-        }
+        let is_enabled = log.is_some();
+        self.replicate_record(delegation, |member| StreamRecord::KeepUpdates {
+            member,
+            is_enabled,
+        });
         delegation.update_log = log;
+    }
+
+    /// Precedes `replicate_entry` for each transaction and each addition. `input` is that of a call.
+    #[inline(always)]
+    pub fn annotate_entry(&mut self, delegation: &mut Delegation, input: Option<&[u8]>, now: Time) {
+        if let Some((recorder, _)) = delegation.borrow_recorder() {
+            let time_ms = recorder.read_clock_ms(now);
+            recorder.annotate_entry(time_ms, input);
+            let create_record = |member| StreamRecord::Annotation { member, time_ms, input };
+            self.replicate_record(delegation, create_record);
+        }
+    }
+
+    /// Passes a record about the delegation to its standby.
+    pub fn replicate_record<'a>(
+        &mut self,
+        delegation: &Delegation,
+        create_record: impl FnOnce(MemberIndex) -> StreamRecord<'a>,
+    ) {
+        if let Some(GateMember { gate, member }) = delegation.gate_member {
+            self.gates[gate.into()].append_record(member, &create_record(member));
+        }
     }
 
     /// Follows `replicate_entry` for each transaction and each addition. Returns the work in bytes.
@@ -115,6 +140,9 @@ impl Channels {
             });
         }
         self.update_buffers = buffers;
+        if log.recorder.as_ref().is_some_and(|recorder| recorder.has_just_sealed()) {
+            self.due_recordings.push(delegation.assignment.number);
+        }
         match log.check_demand(!delegation.subscribers.is_empty()) {
             true => delegation.update_log = Some(log),
             false => self.set_update_log(delegation, None),

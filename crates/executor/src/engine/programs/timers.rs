@@ -209,6 +209,7 @@ impl Programs {
         let mut writer = delegations.borrow_for_writing(index);
         let Applied { entry, write_count } =
             writer.apply_transaction(transition, source, &self.get_submission(number), *now)?;
+        channels.annotate_entry(writer.delegation, None, *now);
         channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
         channels.publish_update(writer.delegation, LogEntry::Transaction(entry), *now);
         self.publish_messages(channels, writer.delegation, matches!(source, Writer::Timer));

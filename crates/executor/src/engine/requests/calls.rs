@@ -85,6 +85,7 @@ impl Turn<'_> {
             )?;
             self.counters.applied_transactions += 1;
             self.counters.applied_updates += write_count as u64;
+            self.channels.annotate_entry(writer.delegation, Some(input), now);
             self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
             *work_bytes +=
                 self.channels.publish_update(writer.delegation, LogEntry::Transaction(entry), now);

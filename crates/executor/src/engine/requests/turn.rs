@@ -265,6 +265,7 @@ impl Turn<'_> {
                     Err(error) => break Some(error),
                 };
             (run_length, update_count) = (run_length + 1, update_count + write_count as u64);
+            self.channels.annotate_entry(writer.delegation, None, self.now);
             self.channels.replicate_entry(writer.delegation, LogEntry::Transaction(entry));
             *work_bytes += self.channels.publish_update(
                 writer.delegation,

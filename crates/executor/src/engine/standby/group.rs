@@ -147,6 +147,8 @@ impl Group {
             if let Some(&index) = self.members.get(member as usize) {
                 let state = &encode_value(&context.delegations[index].to_member_state(context.now));
                 buffer.append_record(&StreamRecord::Insert { member, state });
+                // The candidate could commit the earlier entries, and has none of them.
+                context.delegations.flush_recording(index);
                 stream.copy_position = buffer.get_position();
                 work_bytes += state.len();
             }

@@ -111,6 +111,7 @@ impl Receiver {
             self.phase = Phase::Corrupt;
             return Err(error);
         }
+        context.channels.ended_recorders.append(&mut self.replica.ended_recorders);
         // The marker's acknowledgement sends the clients here, so it waits until they are served.
         if !self.replica.has_marker {
             self.acknowledge_input(context, is_unavailable);

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use leasehold_machine::{DelegationMachine, Transition};
 use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::wire::{
-    MemberIndex, StreamHeartbeat, StreamRecord, decode_value, take_frame,
+    ChunkSource, MemberIndex, StreamHeartbeat, StreamRecord, decode_value, take_frame,
 };
-use leasehold_protocol::{DelegationNumber, Error, GroupEpoch, LogEntry, Time, check_limit};
+use leasehold_protocol::{
+    Assignment, DelegationNumber, Error, GroupEpoch, LogEntry, Time, check_limit,
+};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -16,6 +18,7 @@ use crate::engine::programs::{Module, Modules, PendingModules};
 use crate::engine::requests::lookahead::{BATCH_LENGTH, prefetch_written_buffers};
 use crate::engine::state::delegation::MemberState;
 use crate::engine::state::prefetch::prefetch_written_pages;
+use crate::engine::state::recorder::Recorder;
 use crate::engine::state::timer::Timer;
 use crate::engine::state::update_log::UpdateLog;
 
@@ -38,9 +41,23 @@ impl ReplicaMember {
         if state.has_update_log && state.update_log.is_none() {
             state.update_log = Some(UpdateLog::new(&state.machine));
         }
+        if let Some((time_ms, log)) = state.recording_time_ms.zip(state.update_log.as_mut()) {
+            let (owner, Assignment { origin, number, .. }) = (state.owner, state.assignment);
+            let source = ChunkSource { owner, origin, delegation: number };
+            log.recorder =
+                Some(Recorder::new(source, &state.machine, Default::default(), (time_ms, now)));
+        }
         let timer = state.timer.map(|position| Timer::from_position(position, now));
         let modules = modules.acquire_programs(state.owner, state.programs);
         Self { state, timer, modules }
+    }
+
+    fn find_recorder(&mut self) -> Option<&mut Recorder> {
+        self.state.update_log.as_mut()?.recorder.as_deref_mut()
+    }
+
+    fn take_recorder(&mut self) -> Option<Recorder> {
+        self.state.update_log.as_mut()?.recorder.take().map(|recorder| *recorder)
     }
 
     fn get_value_bytes(&self) -> u64 {
@@ -65,6 +82,10 @@ pub(in crate::engine) struct Replica {
     /// A reused buffer.
     delta: Vec<u8>,
     pub pending_modules: PendingModules,
+    /// Those of the members that have ended, for the outbox.
+    pub ended_recorders: Vec<Recorder>,
+    /// Some member has been recorded.
+    has_recorders: bool,
 }
 
 impl Replica {
@@ -81,6 +102,8 @@ impl Replica {
             transition: Transition::default(),
             delta: Vec::new(),
             pending_modules: PendingModules::default(),
+            ended_recorders: Vec::new(),
+            has_recorders: false,
         }
     }
 
@@ -93,6 +116,15 @@ impl Replica {
 
     pub fn into_members(self) -> FxHashMap<DelegationNumber, ReplicaMember> {
         self.members.into_iter().flatten().map(|it| (it.state.assignment.number, it)).collect()
+    }
+
+    pub fn iterate_recorders(&mut self) -> impl Iterator<Item = &mut Recorder> {
+        let members = if self.has_recorders { &mut self.members[..] } else { &mut [] };
+        members.iter_mut().flatten().filter_map(ReplicaMember::find_recorder)
+    }
+
+    pub fn take_recorders(&mut self) -> impl Iterator<Item = Recorder> {
+        self.members.iter_mut().flatten().filter_map(ReplicaMember::take_recorder)
     }
 
     /// Applies the records that `bytes` completes. After an error the replica is unusable.
@@ -187,6 +219,21 @@ impl Replica {
                 let state = &mut find_member(&mut self.members, member)?.state;
                 state.update_log = is_enabled.then(|| UpdateLog::new(&state.machine));
             }
+            StreamRecord::Annotation { member, time_ms, input } => {
+                if let Some(recorder) = find_member(&mut self.members, member)?.find_recorder() {
+                    recorder.set_clock(time_ms, now);
+                    recorder.annotate_entry(time_ms, input);
+                }
+            }
+            StreamRecord::Archived { member, index } => {
+                if let Some(recorder) = find_member(&mut self.members, member)?.find_recorder() {
+                    recorder.remove_archived(index);
+                }
+            }
+            StreamRecord::EndRecording { member } => {
+                self.ended_recorders
+                    .extend(find_member(&mut self.members, member)?.take_recorder());
+            }
             StreamRecord::Remove { member } => self.replace_member(member, None)?,
             StreamRecord::Heartbeat(heartbeat) => self.heartbeat = heartbeat,
             StreamRecord::Empty => {}
@@ -198,7 +245,12 @@ impl Replica {
         Ok(())
     }
 
-    pub fn insert_member(&mut self, member: MemberIndex, new: ReplicaMember) -> Result<(), Error> {
+    pub fn insert_member(
+        &mut self,
+        member: MemberIndex,
+        mut new: ReplicaMember,
+    ) -> Result<(), Error> {
+        self.has_recorders |= new.find_recorder().is_some();
         new.modules.iter().flatten().for_each(|module| self.pending_modules.add_module(module));
         self.replace_member(member, Some(new))
     }

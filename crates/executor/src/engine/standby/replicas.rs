@@ -16,6 +16,7 @@ use super::receiver::{Phase, Receiver};
 use super::replica::{Replica, ReplicaMember};
 use super::{MAX_SETUP_TIMEOUT_PERIODS, StandbyContext};
 use crate::engine::ConnectionId;
+use crate::engine::state::recorder::Recorder;
 
 /// Anyone can send `OpenStream`, and each one costs the ledger a query. Further ones wait their
 /// turn, so that a refusal does not keep out a real primary.
@@ -341,6 +342,17 @@ impl Replicas {
         receiver.close_stream(context);
         let is_usable = receiver.phase != Phase::Corrupt && receiver.number.0 + 1 == info.epoch.0;
         is_usable.then_some((receiver.replica, receiver.primary))
+    }
+
+    /// Precedes `discard_replica` for a group that has ended, whose last records may not have arrived.
+    pub fn end_recordings(&mut self, context: &mut StandbyContext<'_>, group: GroupId) {
+        if let Some(receiver) = self.receivers.get_mut(&group).filter(|found| found.is_attached) {
+            context.channels.ended_recorders.extend(receiver.replica.take_recorders());
+        }
+    }
+
+    pub fn iterate_recorders(&mut self) -> impl Iterator<Item = &mut Recorder> {
+        self.receivers.values_mut().flat_map(|receiver| receiver.replica.iterate_recorders())
     }
 
     pub fn discard_replica(&mut self, context: &mut StandbyContext<'_>, group: GroupId) {

@@ -17,6 +17,7 @@ use super::committed::CommittedState;
 use super::ids::{ChannelAddress, GateIndex, GateMember};
 use super::prefetch::prefetch_record_pages;
 use super::presence::SlotPresence;
+use super::recorder::Recorder;
 use super::timer::{LedgerClock, Timer};
 use super::update_log::UpdateLog;
 use crate::engine::programs::CodeKey;
@@ -40,6 +41,8 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     pub timer: Option<TimerPosition>,
     /// A standby that gets a copy starts an empty log.
     pub has_update_log: bool,
+    /// The clock of a recorded delegation, whose standby starts a recorder with the copy.
+    pub recording_time_ms: Option<u64>,
     #[serde(skip)]
     pub update_log: Option<Box<UpdateLog>>,
 }
@@ -152,6 +155,8 @@ impl Delegation {
             owner: self.owner,
             programs: self.list_programs(),
             has_update_log: self.update_log.is_some(),
+            recording_time_ms: (self.update_log.as_ref())
+                .and_then(|log| Some(log.recorder.as_ref()?.read_clock_ms(now))),
             update_log: None,
             timer: self.timer.map(|timer| timer.to_position(now)),
         }
@@ -169,8 +174,14 @@ impl Delegation {
             programs,
             timer,
             has_update_log,
+            recording_time_ms: None,
             update_log,
         }
+    }
+
+    #[inline]
+    pub fn borrow_recorder(&mut self) -> Option<(&mut Recorder, &DelegationMachine)> {
+        Some((self.update_log.as_mut()?.recorder.as_mut()?, &self.machine))
     }
 
     pub fn list_programs(&self) -> ProgramKeys {

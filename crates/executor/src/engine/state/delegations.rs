@@ -46,6 +46,8 @@ pub(in crate::engine) struct Delegations {
     pub clock: LedgerClock,
     /// Those of the keys that each owner may credit.
     pub write_prefixes: FxHashMap<PrincipalId, Vec<String>>,
+    /// The results of `flush_recording`.
+    pub due_recordings: Vec<DelegationNumber>,
     /// Replaced by the chain's before the first registration.
     budget: Budget,
 }
@@ -74,6 +76,7 @@ impl Delegations {
             capacity: Capacity::new(capacity_bytes),
             clock: LedgerClock::default(),
             write_prefixes: FxHashMap::default(),
+            due_recordings: Vec::new(),
             budget: Budget::default(),
         }
     }
@@ -228,6 +231,9 @@ impl Delegations {
     }
 
     pub fn set_terms(&mut self, index: DelegationIndex, terms: Terms) {
+        if let Some((recorder, _)) = self.table[index].borrow_recorder() {
+            recorder.set_slot_generations(&terms.slot_generations);
+        }
         let Delegation { terms: previous, machine, reset_epoch_counts, .. } =
             &mut self.table[index];
         if self.end_heights.remove(&(previous.end_height, index)) {
@@ -428,6 +434,13 @@ impl Delegations {
         delegation.changes.record_snapshot(delegation.get_value_bytes());
         delegation.recent_work /= 2;
         self.schedule.start_checkpoint(index, urgency, now);
+        self.flush_recording(index);
+    }
+
+    /// Has the entries so far sent to the archives, if the delegation is recorded.
+    pub fn flush_recording(&mut self, index: DelegationIndex) {
+        let Delegation { terms, assignment, .. } = &self.table[index];
+        self.due_recordings.extend(terms.is_recorded.then_some(assignment.number));
     }
 
     pub fn prefetch_committed(&self, indexes: impl Iterator<Item = DelegationIndex>) {

@@ -7,6 +7,7 @@ pub(super) mod delegations;
 pub(super) mod ids;
 pub(super) mod prefetch;
 pub(super) mod presence;
+pub(super) mod recorder;
 pub(super) mod schedule;
 pub(super) mod timer;
 pub(super) mod update_log;

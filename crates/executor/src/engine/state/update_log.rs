@@ -7,6 +7,8 @@ use leasehold_protocol::{
     apply_write_set,
 };
 
+use super::recorder::Recorder;
+
 /// The tail has between one and two segments of this size: 4 to 8 s of 50 units that move.
 const SEGMENT_BYTES: usize = 8 * 1024;
 
@@ -24,6 +26,8 @@ pub(in crate::engine) struct UpdateLog {
     idle_segment_count: u8,
     /// On a primary, the state at `end`. Its machine has applied an entry before that is encoded.
     base: Option<(KeyTable, RecordSet)>,
+    /// Present if the delegation is recorded. The log then stays without subscribers.
+    pub recorder: Option<Box<Recorder>>,
 }
 
 fn get_position(machine: &DelegationMachine) -> UpdatePosition {
@@ -39,7 +43,7 @@ impl UpdateLog {
         let end = get_position(machine);
         let create_segment = || Segment { start: end, encodings: Vec::new() };
         let (previous, current) = (create_segment(), create_segment());
-        Box::new(Self { previous, current, end, idle_segment_count: 0, base: None })
+        Box::new(Self { previous, current, end, idle_segment_count: 0, base: None, recorder: None })
     }
 
     /// For a primary, whose `machine` is at the log's end. A standby passes `None`.
@@ -114,7 +118,9 @@ impl UpdateLog {
         self.end.advance_past(update);
         let start = self.current.encodings.len();
         append_value(&mut self.current.encodings, update);
-        &self.current.encodings[start..]
+        let encoding = &self.current.encodings[start..];
+        self.recorder.iter_mut().for_each(|recorder| recorder.append_update(encoding));
+        encoding
     }
 
     /// Follows each update. Returns whether a subscriber can still continue from the log.
@@ -122,7 +128,7 @@ impl UpdateLog {
         if has_subscribers {
             self.idle_segment_count = 0;
         }
-        self.idle_segment_count < 3
+        self.idle_segment_count < 3 || self.recorder.is_some()
     }
 
     /// Returns the updates after `position`, or none if the log does not have them all.
