@@ -21,6 +21,7 @@ from leasehold import (
     KeySet,
     OutcomeUnknownError,
     Payment,
+    PresenceEvent,
     RefusedError,
     TokenRule,
     Transaction,
@@ -269,3 +270,18 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_another_event_loop_is_refused(self):
         with self.assertRaisesRegex(RuntimeError, "event loop that created it"):
             await asyncio.to_thread(asyncio.run, self.client.get_height())
+        with self.assertRaisesRegex(RuntimeError, "event loop that created it"):
+            await asyncio.to_thread(self.client.close)
+
+    async def test_a_client_releases_its_slots_when_its_loop_closes(self):
+        game = await self.delegate_key()
+        token = game.issue_token(1, may_send=True)
+
+        async def join_without_closing():
+            return await Client(profile).join(token)
+
+        player = await asyncio.to_thread(asyncio.run, join_without_closing())
+        presences = (event async for event in game.events if isinstance(event, PresenceEvent))
+        self.assertEqual(await anext(presences), PresenceEvent(1, True))
+        self.assertEqual(await anext(presences), PresenceEvent(1, False))
+        player.dispose()

@@ -160,7 +160,8 @@ class Delegation:
     ) -> str:
         """Signs a token with which a spectator reads and subscribes. It lasts an hour by default.
 
-        With `delay_s`, which needs `record`, it sees only committed states that are that old, through a relay.
+        With `delay_s`, which needs `record`, it sees only committed states of that age, through
+        a relay.
         """
         return str(
             self._call_method_now("issue_observer_token", validity_s=validity_s, delay_s=delay_s)

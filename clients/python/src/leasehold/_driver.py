@@ -13,7 +13,8 @@ from ._values import Fields, create_value, read_value
 CLIENT_TARGET: Final = 0
 """The target of the calls that address no handle or stream."""
 
-_WAIT_TIMEOUT_MS: Final = 1000
+_OTHER_LOOP_MESSAGE: Final = "a client can only be used on the event loop that created it"
+_LOOP_CHECK_INTERVAL_S: Final = 1
 # Other tasks run after this many events.
 _MAX_BATCH_LENGTH: Final = 64
 
@@ -34,6 +35,7 @@ class Driver:
 
     def __init__(self, options: Fields) -> None:
         self.loop = asyncio.get_running_loop()
+        self._loop_thread_id = threading.get_ident()
         self.listeners: dict[int, EventListener] = {}
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._close_reason: LeaseholdError | None = None
@@ -84,52 +86,61 @@ class Driver:
 
     def release(self, call_id: int) -> None:
         """Cancels a call, or frees the handle or the stream that it created."""
-        if self._close_reason is not None:
+        if self._is_closed():
             return
+        self._check_thread()
         native.release(self._client, call_id)
         self._calls.pop(call_id, None)
         if (listener := self.listeners.pop(call_id, None)) is not None:
             listener.mark_closed(create_invalid_error("the handle is disposed"))
 
     def schedule_callback(self, callback: Callable[..., None], *arguments: object) -> None:
-        """For a finalizer, which can run on any thread and inside any function."""
+        """Any thread may call it, and so may a finalizer, which can run inside any function."""
         with contextlib.suppress(RuntimeError):  # The loop is closed.
             self.loop.call_soon_threadsafe(callback, *arguments)
 
     def close(self, reason: LeaseholdError) -> None:
-        if self._close_reason is not None:
+        # After the loop has closed, the thread frees the client.
+        if self._is_closed():
             return
+        self._check_thread()
         self._close_reason = reason
         # The refusal of this call wakes the thread.
         native.start_call(self._client, CLIENT_TARGET, b"", None)
         self._dispatched.release()
         self._thread.join()
         native.free_client(self._client)
-        # A closed loop has no waiting task, and refuses the callbacks of futures.
-        if not self.loop.is_closed():
-            for listener in self.listeners.values():
-                listener.mark_closed(reason)
-            for future in self._calls.values():
-                if not future.done():
-                    future.set_exception(create_unknown_outcome_error(reason))
+        for listener in self.listeners.values():
+            listener.mark_closed(reason)
+        for future in self._calls.values():
+            if not future.done():
+                future.set_exception(create_unknown_outcome_error(reason))
         self.listeners.clear()
         self._calls.clear()
+
+    def _is_closed(self) -> bool:
+        return self._close_reason is not None or self.loop.is_closed()
+
+    def _check_thread(self) -> None:
+        if threading.get_ident() != self._loop_thread_id:
+            raise RuntimeError(_OTHER_LOOP_MESSAGE)
 
     def _check_usable(self) -> None:
         if self._close_reason is not None:
             raise create_invalid_error(str(self._close_reason))
         if asyncio.get_running_loop() is not self.loop:
-            raise RuntimeError("a client can only be used on the event loop that created it")
+            raise RuntimeError(_OTHER_LOOP_MESSAGE)
 
     def _wait_for_events(self) -> None:
-        while self._close_reason is None:
-            if event := native.wait_for_event(self._client, _WAIT_TIMEOUT_MS):
-                try:
-                    self.loop.call_soon_threadsafe(self._dispatch_events, event)
-                except RuntimeError:  # The loop is closed.
-                    return
+        while not self._is_closed():
+            if event := native.wait_for_event(self._client, 1000 * _LOOP_CHECK_INTERVAL_S):
+                self.schedule_callback(self._dispatch_events, event)
                 # The event is valid until this thread receives another.
-                self._dispatched.acquire()
+                while not self._dispatched.acquire(timeout=_LOOP_CHECK_INTERVAL_S):
+                    if self.loop.is_closed():
+                        break
+        if self._close_reason is None:
+            native.free_client(self._client)
 
     def _dispatch_events(self, event: Any) -> None:
         if self._close_reason is not None:
