@@ -82,6 +82,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [The encoding of watches](watch-encoding.md)
 - [Seats, renewed tokens and stale inputs](seats.md)
 - [Presence and messages](presence.md)
+- [One URL behind a proxy](proxy.md)
 
 ## Records, payments and permissions
 

@@ -4,15 +4,12 @@
 - **Symptom.** Firefox reconnected up to 44 s after an outage. In Chromium, a dead voter delayed a failover by 4.5 s.
 - **Cause.** Both browsers delay new WebSockets after failed ones, and the SDK retried about once a second.
 - **Fix.** After two failures, an attempt is an HTTP request to the same URL, and a WebSocket follows any response. Longer backoffs would have delayed the reconnect themselves.
-- **Cost.** One more request per reconnect after an outage. A page that forbids the request keeps the former behavior, as does one behind a proxy that answers for a dead server.
+- **Cost.** One more request per reconnect after an outage. A page that forbids the request keeps the former behavior.
 - **Tests.** `clients/typescript/test/sockets.test.js`; the cases `connections/browser-reconnects-late-after-outage` and `connections/dead-voter-delays-failover-in-chromium`.
 - **With `createSocket`.** Such a page was still throttled. It now gets the same probe, at the URL of its failed WebSockets, unless that varies. The case is `connections/custom-socket-reconnects-late-after-outage`.
+- **Isolated pages and error pages.** Nodes now permit every origin to read their 400. An isolated page probes with CORS, and so does any page after a WebSocket has failed in spite of an opaque response. Always doing so would have failed behind every gateway that forwards only upgrades. Such a gateway still costs up to 75 s on an isolated page, or if it refuses upgrades for a dead server. Behind nginx's 502, Firefox reconnected after 21.7 s before, and after 1.1 s now. The cases are `connections/isolated-page-reconnects-late-after-outage` and `connections/proxy-error-page-delays-browser`.
 
 ## Open
 
-| Page | Why the SDK cannot tell when the server is back |
-|---|---|
-| Its policy allows only WebSockets | They are its only signal. Firefox multiplies its delay with each failure, and forgets failures only after a minute without one. So frequent attempts are delayed by Firefox, and rare ones are late by themselves. |
-| It is cross-origin isolated, or a proxy answers for the dead server | It needs a CORS response that it can read. Executors send none. A proxy that forwards only upgrades would fail every such probe, and each reconnect would then take 75 s, which is worse than the throttle. |
-
-The case `connections/isolated-page-reconnects-late-after-outage` shows an isolated page.
+If a page's policy allows only WebSockets, they are its only signal. Firefox multiplies its delay with each failure, and forgets failures only after a minute without one. So frequent attempts are delayed by Firefox, and rare ones are late by themselves.
+The case is `connections/strict-policy-page-reconnects-late-after-outage`.

@@ -3,6 +3,7 @@ import dns from "node:dns";
 import net from "node:net";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { SocketUrls } from "../dist/core/socket-urls.js";
 import { Socket } from "../dist/core/sockets.js";
 import { createNodeSocket } from "../dist/node-sockets.js";
 
@@ -13,6 +14,22 @@ const attemptConnection = (url) =>
     const listener = { handleOpen: finishAttempt, handleDisconnect: finishAttempt };
     const socket = new Socket(url, undefined, listener);
   });
+
+test("one URL stands for every ledger node, and paths are under it", () => {
+  const urls = new SocketUrls(["https://game.localhost/a/?b=c"], ["https://archive.localhost"]);
+  const peers = [4, 5, "/relays", "https://eu.localhost/e", "executor.localhost:7300"];
+  assert.deepEqual(
+    peers.map((peer) => urls.getUrl(peer)),
+    [
+      "wss://game.localhost/a/v1/socket?b=c",
+      "wss://archive.localhost/v1/socket",
+      "wss://game.localhost/a/relays/v1/socket?b=c",
+      "wss://eu.localhost/e/v1/socket",
+      "wss://executor.localhost:7300/",
+    ],
+  );
+  assert.throws(() => urls.getUrl("http://eu.localhost/e"), /has no TLS/);
+});
 
 test("a Node client has one lookup of a name in flight", async (context) => {
   const lookups = [dns, dns.promises].map(

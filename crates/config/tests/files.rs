@@ -54,6 +54,9 @@ fn names_the_file_line_and_key_of_each_error() {
         ("d.example:7200", "d.example", 11, "peers[3]", "HOST:PORT"),
         ("127.0.0.1:7101", "0.0.0.0:7101", 8, "http_listen", "[tls]"),
         ("genesis.toml", "data/genesis.toml", 5, "genesis", "outside"),
+        ("[limits]", "trusted_proxies = ['10.0.0.1']\n[limits]", 14, "trusted_proxies[0]", "IP"),
+        ("[limits]", "public_relays = ['relays/a']\n[limits]", 14, "public_relays[0]", "a slash"),
+        ("[limits]", "public_archives = ['a:7000']\n[limits]", 14, "public_archives[0]", "a URL"),
         ("version = 1", "version = 2\nnew_key = 1", 1, "version", "version 2"),
     ];
     for (original, replacement, line, key, cause) in cases {

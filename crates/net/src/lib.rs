@@ -34,6 +34,7 @@ pub use rustls;
 pub use stream::*;
 pub use tls::*;
 pub use url::{Url, check_public_address, is_url};
+pub use websocket_client::StreamDecoder;
 
 /// Prefixes the message of `error` with `context`, and keeps its kind.
 fn add_context(error: std::io::Error, context: impl std::fmt::Display) -> std::io::Error {

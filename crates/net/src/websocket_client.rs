@@ -27,7 +27,7 @@ const RETAINED_BUFFER_BYTES: usize = 4 * 1024;
 
 #[derive(Debug, Default)]
 pub(crate) struct WebSocketClient {
-    decoder: Decoder,
+    decoder: StreamDecoder,
     /// The stream's bytes that arrived with the response to the upgrade.
     early_input: Vec<u8>,
     /// The written part of a length prefix.
@@ -40,8 +40,9 @@ pub(crate) struct WebSocketClient {
     output_offset: usize,
 }
 
+/// Extracts the stream of frames from a server's WebSocket messages.
 #[derive(Debug, Default)]
-struct Decoder {
+pub struct StreamDecoder {
     /// The start of a header, or of a control frame.
     partial_frame: Vec<u8>,
     /// The bytes of the current data frame that have not arrived.
@@ -178,9 +179,9 @@ impl WebSocketClient {
     }
 }
 
-impl Decoder {
+impl StreamDecoder {
     /// Moves the stream's bytes to the start of `input`, and returns their length.
-    fn decode_in_place(&mut self, input: &mut [u8]) -> io::Result<usize> {
+    pub fn decode_in_place(&mut self, input: &mut [u8]) -> io::Result<usize> {
         let (mut offset, mut length) = (0, 0);
         while offset < input.len() && !self.is_closed {
             if self.missing_bytes == 0 {

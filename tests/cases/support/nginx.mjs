@@ -22,7 +22,7 @@ export const formatNginxConfig = (directives) =>
     ${directives}
   }`;
 
-/** `locations` are the directives of the one server. The upstream `voters` has all five voters. */
+/** `locations` are the directives of the one server. The upstream `voters` has all five voters. Returns the process. */
 export async function startNginx(cluster, locations) {
   const program = process.env.NGINX ?? "nginx";
   if (spawnSync(program, ["-v"]).status !== 0)
@@ -35,7 +35,7 @@ export async function startNginx(cluster, locations) {
       upstream voters { ${cluster.voters.map((voter) => `server ${new URL(voter.http).host};`).join(" ")} }
       server { listen ${new URL(PROXY_URL).host}; location = /proxy-health { return 200; } ${locations} }`),
   );
-  cluster.spawnProcess(
+  const child = cluster.spawnProcess(
     [program, "-p", directory, "-c", "nginx.conf", "-e", "stderr"],
     `${cluster.directory}/logs/nginx.log`,
     { gid: NGINX_GROUP_ID },
@@ -45,6 +45,7 @@ export async function startNginx(cluster, locations) {
     10000,
     async () => (await requestJson(`${PROXY_URL}/proxy-health`)).status === 200,
   );
+  return child;
 }
 
 /** Gives each executor of a stopped `cluster` a path, and returns the locations for them and the voters. */

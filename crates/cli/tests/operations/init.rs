@@ -102,6 +102,55 @@ fn generates_relays_and_names_them_in_profiles() -> anyhow::Result<()> {
 }
 
 #[test]
+fn gives_each_executor_process_a_route_of_the_proxy() -> anyhow::Result<()> {
+    let proxy = "[proxy]\nurl = \"https://game.example/a\"\ntrusted_proxies = [\"10.0.0.0/8\"]\n";
+    let hosts = format!("{HOST_LIST}{proxy}");
+    let directory = write_host_list(&hosts);
+    run_leasehold(directory.path(), "init").unwrap();
+    let deployment = directory.path().join("deployment");
+    let profile_path = deployment.join("profiles/shop/proxy.toml");
+    let profile = Profile::load(&profile_path)?;
+    assert_eq!((profile.url.as_deref(), &profile.ca), (Some("https://game.example/a"), &None));
+    let config = leasehold_config::ExecutorConfig::load(&deployment.join("nodes/games/node.toml"))?;
+    let second = config.derive_instance(2.try_into()?)?;
+    assert_eq!(second.get_public_address().as_deref(), Some("/executors/games-2"));
+    let nginx = fs::read_to_string(deployment.join("proxy/leasehold.conf"))?;
+    let upstream = format!("_games-2 {{ server {} ", second.advertised_address);
+    assert!(nginx.contains(&upstream) && nginx.contains("= /a/executors/games-2/"), "{nginx}");
+    for (address, expected) in [("192.0.2.1:80", Some("192.0.2.1:81")), ("/executors/games", None)]
+    {
+        let mut config = config.clone();
+        config.public_address = Some(address.to_owned());
+        let instance = config.derive_instance(2.try_into()?).ok();
+        assert_eq!(instance.and_then(|instance| instance.public_address).as_deref(), expected);
+    }
+
+    let text = fs::read_to_string(&profile_path)?;
+    for (text, expected) in [
+        (format!("{text}relays = ['a:1']"), "`url` replaces"),
+        (text.replace("url = \"https", "ca = 'ca.pem'\nurl = \"http"), "must be an https URL"),
+        (text.replace("https://", ""), "not an http or https URL"),
+    ] {
+        fs::write(&profile_path, text)?;
+        let message = Profile::load(&profile_path).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+    fs::write(directory.path().join("hosts.toml"), HOST_LIST)?;
+    run_leasehold(directory.path(), "init").unwrap();
+    assert!(!profile_path.exists());
+
+    for (original, replacement, expected) in [
+        ("https://game", "http://game", "key `proxy.url`: expected an https URL"),
+        ("example/a", "example/a;b", "key `proxy.url`: each segment"),
+        ("\"10.0.0.0/8\"", "", "key `proxy.trusted_proxies`"),
+    ] {
+        let directory = write_host_list(&hosts.replace(original, replacement));
+        assert_failure(directory.path(), "init", expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn lists_archives_apart_from_replicas() -> anyhow::Result<()> {
     let nodes = "[[archive]]\nnumber = 2\nhost = \"x.example\"\n\
                  [[replica]]\nnumber = 2\nhost = \"r.example\"\n";

@@ -278,14 +278,16 @@ impl Nodes {
     /// first that reaches it. Returns `index` if what was sent on the others may be lost.
     fn choose_connection(&mut self, index: NodeIndex, status: &NodeStatus) -> Option<NodeIndex> {
         let (is_leader, old_term) = (status.role == NodeRole::Leader, self.term);
+        // The proxy may be waiting for a dead node.
+        let is_connecting = self.get_node(self.leader).hello_time.is_none();
         let is_better = status.term > old_term
-            || (status.term == old_term && is_leader && !self.reaches_leader);
+            || (status.term == old_term && (is_connecting || is_leader && !self.reaches_leader));
         if !is_better || status.leader.is_none() || !self.is_voter(index) {
             return None;
         }
         (self.term, self.leader, self.relay) = (status.term, index, None);
         (self.is_leader_known, self.reaches_leader) = (true, is_leader);
-        (status.term > old_term).then_some(index)
+        (status.term > old_term || is_connecting).then_some(index)
     }
 
     /// Replaces the assumed leader if it is `node`, which does not lead or does not respond.

@@ -5,11 +5,12 @@ use std::time::Duration;
 use leasehold_client_core::{AddressScope, Credential, HandleOptions, Peer, Target};
 use leasehold_protocol::wire::PublicAddresses;
 use leasehold_protocol::{
-    Access, Body, DelegationNumber, Height, HistoryQuery, NodeIndex, Query, Token, WatchFilter,
+    Access, Body, DelegationNumber, Effect, Height, HistoryQuery, NodeIndex, Query, Token,
+    WatchFilter,
 };
 
 use crate::fixture::{Fixture, STEP};
-use crate::steps::create_delegation;
+use crate::steps::{create_delegation, send_receipt};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -89,6 +90,21 @@ fn prefers_a_connection_that_has_reached_the_leader() {
         fixture.advance_time(STEP);
         assert_eq!(take_receivers(&mut fixture), [expected]);
     }
+}
+
+#[test]
+fn does_not_wait_for_a_connection_that_the_proxy_has_not_opened() {
+    let mut fixture = create_fixture(AddressScope::Proxy, &[1]);
+    start_submission(&mut fixture);
+    fixture.exchange_messages();
+    let submission = fixture.submissions.pop_front().unwrap();
+    send_receipt(&mut fixture, &submission, Effect::Batch { failures: Vec::new() });
+    fixture.advance_time(11 * SECOND);
+    assert_eq!(fixture.count_ledger_connections(), 0);
+    (fixture.balanced_nodes, fixture.unreachable_nodes) = ([2, 1, 1, 1, 1].into(), [2].into());
+    start_submission(&mut fixture);
+    fixture.exchange_messages();
+    assert_eq!(take_receivers(&mut fixture), [1]);
 }
 
 #[test]

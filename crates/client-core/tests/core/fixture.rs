@@ -88,6 +88,8 @@ pub struct Fixture {
     pub reached_nodes: BTreeMap<ConnectionId, NodeIndex>,
     /// They have no leader and no blocks, and answer only a status.
     pub isolated_nodes: BTreeSet<NodeIndex>,
+    /// The balancer's connections to them never open.
+    pub unreachable_nodes: BTreeSet<NodeIndex>,
     pub public_addresses: PublicAddresses,
     /// That of every executor.
     pub public_address: Option<String>,
@@ -157,6 +159,7 @@ impl Fixture {
             balanced_nodes: VecDeque::new(),
             reached_nodes: BTreeMap::new(),
             isolated_nodes: BTreeSet::new(),
+            unreachable_nodes: BTreeSet::new(),
             public_addresses: PublicAddresses::default(),
             public_address: None,
         }
@@ -310,6 +313,13 @@ impl Fixture {
         let mut output = Vec::new();
         self.core.take_output(connection, &mut output);
         let mut rest = &output[..];
+        if self
+            .reached_nodes
+            .get(&connection)
+            .is_some_and(|node| self.unreachable_nodes.contains(node))
+        {
+            return;
+        }
         while let Some(payload) = take_frame(&mut rest, usize::MAX).unwrap() {
             match self.peers[&connection] {
                 Peer::Relay(_) => {}
