@@ -101,6 +101,8 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [What the SDKs assume about their host](sdk-hosts.md)
 - [The Rust SDK](rust-sdk.md)
 - [The TypeScript SDK](typescript-sdk.md)
+- [The Python SDK](python-sdk.md)
+- [Packages for other platforms](packages.md)
 - [When the history changes under a client](changed-history.md)
 - [The arena's lobby and fog of war](arena-lobby-and-fog.md)
 - [The dashboard's figures](dashboard.md)

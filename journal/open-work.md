@@ -84,7 +84,7 @@ Read or seen once, without a case.
 - The browser bundle exceeds 200 kB (bug 136), and one test keeps it under 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 
 - `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
-- An update costs 50 µs in TypeScript, against 40, and is not measured in C#. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
+- An update costs 50 µs in TypeScript, against 40. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
 - `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.03 to 1.38 s ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
@@ -110,6 +110,7 @@ Read or seen once, without a case.
 
 ## Not tested
 
+- Unity itself, and so the package's `.meta` files; macOS; real Windows, and the NuGet package there; a release that is built with rustup's targets ([packages](packages.md)). No test forces the race in which C# calls `disown`.
 - No run of the scenarios in `tests/cases/loads/scenarios` is recorded. `.ci/release` runs them.
 - A link that slows just before a short pause of its executor has only a scripted test, because no known seed draws that run any more.
 - A hidden tab in a real browser, real systemd, a backup above 743 MB, and a real chain of 24 hours.
