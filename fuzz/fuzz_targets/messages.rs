@@ -16,7 +16,7 @@ macro_rules! check_messages {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((selector, mut payload)) = input.split_first() else { return };
-    match selector % 12 {
+    match selector % 14 {
         0 => check_messages!(LedgerRequest, payload),
         1 => check_messages!(LedgerResponse, payload),
         2 => check_messages!(ExecutorRequest, payload),
@@ -35,6 +35,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
         10 => check_messages!(RelayRequest, payload),
         11 => check_messages!(RelayResponse, payload),
+        12 => check_messages!(ChunkUpload, payload),
+        13 => check_messages!(UploadAcknowledgement, payload),
         _ => {
             while let Ok(Some(frame)) = take_frame(&mut payload, 100) {
                 assert!(frame.len() <= 100);

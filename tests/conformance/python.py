@@ -57,6 +57,16 @@ def parse_height(word):
     return None if word == "-" else int(word)
 
 
+def format_records(state):
+    return [f"{key}={format_word(value)}" for key, value in sorted(state.items())]
+
+
+def format_frame(frame):
+    fields = map(format_word, [frame.sequence, frame.writer, frame.input, frame.missed_count])
+    lists = map(",".join, [sorted(frame.changed_keys), format_records(frame.state)])
+    return ":".join([*fields, *lists])
+
+
 def format_word(value):
     match value:
         case None:
@@ -144,6 +154,9 @@ class Adapter:
             case ["history", key, after]:
                 history = client.read_history(key, after_height=parse_height(after))
                 return [change async for change in history]
+            case ["recording", name, *token]:
+                frames = client.read_recording(name, token=next(iter(token), None))
+                return [format_frame(frame) async for frame in frames]
             case ["delegate", handle, name, keys, options, *operations]:
                 self.handles[handle] = await client.delegate(
                     name,
@@ -175,7 +188,7 @@ class Adapter:
                 await game.add_keys([key], fees=fees, request_id=request_id)
             case ["copy"]:
                 await game.read()
-                return [f"{key}={format_word(value)}" for key, value in sorted(game.state.items())]
+                return format_records(game.state)
             case ["commit"]:
                 game.request_checkpoint()
                 await self.last_applied[game].wait_until_committed()

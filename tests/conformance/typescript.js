@@ -78,6 +78,16 @@ const CLIENT_COMMANDS = {
       words.push(formatChange(change));
     return words;
   },
+  async recording(name, token) {
+    const words = [];
+    for await (const frame of client.readRecording(name, { token })) {
+      const { sequence, writer, input, missedCount, changedKeys, state } = frame;
+      const records = state.keys.map((key) => `${key}=${formatValue(state.getValue(key))}`);
+      const fields = [sequence, writer ?? "-", formatValue(input), missedCount];
+      words.push([...fields, changedKeys.toSorted(), records.sort()].join(":"));
+    }
+    return words;
+  },
   async delegate(handle, name, keys, optionList, ...operations) {
     const options = Object.fromEntries(optionList.split(",").map((text) => text.split("=")));
     const [source, target, amount] = options.fee?.split(":") ?? [];
@@ -101,6 +111,7 @@ const CLIENT_COMMANDS = {
       reassign: "reassign" in options,
       recoveryTimeoutMs: options.recovery_ms && Number(options.recovery_ms),
       maxQueueDelayMs: options.queue_ms && Number(options.queue_ms),
+      record: "record" in options,
       replay: "replay" in options,
       subscribe: "subscribe" in options,
     });

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use leasehold_client::protocol::{ChangeBlock, EndReason, Height, Outcome, ProgramChange};
 use leasehold_client::{
-    Applied, Client, Delegation, Event, EventStream, HandleBuilder, Recipients, Result, Rule,
-    State, TokenOptions, Transaction,
+    Applied, Client, Delegation, Event, EventStream, HandleBuilder, Recipients, RecordingFrame,
+    Result, Rule, State, TokenOptions, Transaction,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -116,6 +116,15 @@ impl Adapter {
                 }
                 Ok(format_changes(&blocks))
             }
+            ["recording", name, ref token @ ..] => {
+                let holder = token.first().map(|token| client.with_token(token)).transpose()?;
+                let mut recording = holder.as_ref().unwrap_or(client).read_recording(name);
+                let mut words = Vec::new();
+                while let Some(frame) = recording.next_frame().await? {
+                    words.push(format_frame(&frame));
+                }
+                Ok(words.join(" "))
+            }
             ["delegate", handle, name, keys, options, ref operations @ ..] => {
                 let builder = client.delegate(name).keys(keys.split(','));
                 let builder = builder.transaction(build_transaction(operations));
@@ -152,6 +161,7 @@ impl Adapter {
                         ("tick_hz", _) => builder,
                         ("seed", seed) => builder.random_seed(parse_word(seed)),
                         ("fuel", fuel) => builder.fuel(parse_word(fuel)),
+                        ("record", _) => builder.record(true),
                         ("replay", _) => builder.replay(true),
                         ("subscribe", _) => builder.subscribe(),
                         _ => panic!("the option {option} is unknown"),
@@ -220,10 +230,7 @@ impl Handle {
                 while self.copy.sequence < expected.sequence || self.copy.keys != expected.keys {
                     self.take_event().await?;
                 }
-                let format_record = |(key, value)| format!("{key}={}", format_values([value]));
-                let mut records: Vec<_> = self.copy.iter().map(format_record).collect();
-                records.sort();
-                return Ok(records.join(" "));
+                return Ok(format_records(&self.copy).join(" "));
             }
             ("commit", []) => {
                 game.request_checkpoint();
@@ -306,6 +313,28 @@ fn describe_event(event_type: &str, event: Event) -> Option<String> {
         ("opened", Event::Opened(_)) | ("replayed", Event::Replayed { .. }) => String::new(),
         _ => return None,
     })
+}
+
+fn format_records(state: &State) -> Vec<String> {
+    let format_record = |(key, value)| format!("{key}={}", format_values([value]));
+    let mut records: Vec<_> = state.iter().map(format_record).collect();
+    records.sort();
+    records
+}
+
+fn format_frame(frame: &RecordingFrame) -> String {
+    let writer = frame.update.as_ref().and_then(|update| update.writer);
+    let mut changed_keys = frame.list_changed_keys();
+    changed_keys.sort_unstable();
+    let fields = [
+        frame.sequence.to_string(),
+        writer.map_or("-".into(), |slot| slot.to_string()),
+        format_values([frame.input.as_deref()]),
+        frame.missed_count.to_string(),
+        changed_keys.join(","),
+        format_records(&frame.state).join(","),
+    ];
+    fields.join(":")
 }
 
 fn parse_word<T: std::str::FromStr<Err: std::fmt::Debug>>(word: &str) -> T {

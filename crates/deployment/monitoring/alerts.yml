@@ -163,6 +163,22 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has fewer changes or blocks than its retention asks for."
 
+      - alert: LeaseholdRecordingsIncomplete
+        expr: >-
+          leasehold_archive_recordings_with_holes > min_over_time(leasehold_archive_recordings_with_holes[1h])
+          or increase(leasehold_archive_recording_evictions_total[1h]) > 0
+          or increase(leasehold_executor_dropped_recording_bytes_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has a new hole in a recording, or has reached a byte limit for them."
+
+      - alert: LeaseholdRecordingsNotArchived
+        expr: leasehold_executor_unarchived_recording_bytes > 0 and leasehold_executor_connected_archives == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} reaches no archive, so it has recorded entries only in memory."
+
       - alert: LeaseholdRelaysNearlyFull
         expr: >-
           sum by (job) (leasehold_relay_spectators)

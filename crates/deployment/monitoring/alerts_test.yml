@@ -183,6 +183,22 @@ tests:
           - { labels: '{alertname="LeaseholdHistoryUnavailable"}', value: 1 }
           - { labels: '{alertname="LeaseholdHistoryShortened"}', value: 1 }
 
+  # From 10m on, archive a has a second hole, b evicts, and executor c is cut off and drops entries.
+  - interval: 5s
+    input_series:
+      - { series: 'leasehold_archive_recordings_with_holes{instance="a"}', values: 1x119 2x104 }
+      - { series: 'leasehold_archive_recording_evictions_total{instance="b"}', values: 3x119 4x104 }
+      - { series: 'leasehold_executor_dropped_recording_bytes_total{instance="c"}', values: 0x119 9x104 }
+      - { series: 'leasehold_executor_unarchived_recording_bytes{instance="c"}', values: 100x224 }
+      - { series: 'leasehold_executor_connected_archives{instance="c"}', values: 2x119 0x104 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname=~"LeaseholdRecordings.*"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertname=~"LeaseholdRecordings.*", alertstate="firing"})'
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdRecordingsIncomplete"}', value: 3 }
+          - { labels: '{alertname="LeaseholdRecordingsNotArchived"}', value: 1 }
+
   # Relay a fails at 2m, when b takes its spectators, and b gets no blocks from 10m on.
   - interval: 5s
     input_series:

@@ -59,6 +59,14 @@ async Task<object> RunCommandAsync(string[] words)
             var history = new List<Change>();
             await foreach (var change in client.ReadHistoryAsync(key, ParseHeight(after))) history.Add(change);
             return FormatChanges(history);
+        case ["recording", var name, .. var token]:
+            var frames = new List<string>();
+            await foreach (var frame in client.ReadRecordingAsync(name, new() { Token = token.FirstOrDefault() }))
+            {
+                var changedKeys = string.Join(',', frame.ChangedKeys.OrderBy(key => key, StringComparer.Ordinal));
+                frames.Add($"{frame.Sequence}:{frame.Writer?.ToString() ?? "-"}:{FormatValue(frame.Input)}:{frame.MissedCount}:{changedKeys}:{FormatRecords(frame.State, ',')}");
+            }
+            return string.Join(' ', frames);
         case ["delegate", var handle, var name, var keys, var optionList, .. var operations]:
             var options = optionList.Split(',').Select(text => text.Split('=')).ToDictionary(pair => pair[0], pair => pair[^1]);
             return (handles[handle] = await client.DelegateAsync(name, new()
@@ -81,6 +89,7 @@ async Task<object> RunCommandAsync(string[] words)
                 Reassign = options.ContainsKey("reassign"),
                 RecoveryTimeout = options.TryGetValue("recovery_ms", out var recoveryMs) ? TimeSpan.FromMilliseconds(int.Parse(recoveryMs)) : null,
                 MaxQueueDelay = options.TryGetValue("queue_ms", out var queueMs) ? TimeSpan.FromMilliseconds(int.Parse(queueMs)) : null,
+                Record = options.ContainsKey("record"),
                 Replay = options.ContainsKey("replay"),
                 Subscribe = options.ContainsKey("subscribe"),
             })).Number;
@@ -109,7 +118,7 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
             return "";
         case ["copy"]:
             await game.ReadAsync();
-            return string.Join(' ', game.State.Keys.OrderBy(key => key, StringComparer.Ordinal).Select(key => $"{key}={FormatValue(game.State.GetValue(key))}"));
+            return FormatRecords(game.State, ' ');
         case ["commit"]:
             game.RequestCheckpoint();
             await lastApplied[game].Committed;
@@ -180,6 +189,9 @@ static string? DescribeEvent(string type, HandleEvent handleEvent) => (type, han
     ("opened", OpenedEvent) or ("replayed", ReplayedEvent) => "",
     _ => null,
 };
+
+static string FormatRecords(State state, char separator) =>
+    string.Join(separator, state.Keys.OrderBy(key => key, StringComparer.Ordinal).Select(key => $"{key}={FormatValue(state.GetValue(key))}"));
 
 static Transaction BuildTransaction(string[] operations) => operations.Aggregate(new Transaction(), (transaction, text) => text.Split(':') switch
 {

@@ -424,10 +424,54 @@ describe("with two archives", { timeout: 300_000 }, () => {
       assert.equal((await guest("history large -")).split(" ").length, 20);
     });
 
+    test(`${sdk} reads a recording`, async (context) => {
+      const archived = await startCluster(
+        (stop) => context.after(stop),
+        ..."--tls --executors 1 --archives 2".split(" "),
+      );
+      const run = await archived.startOwner(context, sdk);
+      const guest = await archived.startGuest(context, sdk);
+      await run("delegate game match é,score auto_resume,record put:é:a");
+      await run("apply game put:score:1");
+      await guest(`join player ${await run("token game 2 é")}`);
+      await guest("apply player put:é:b");
+      await run("add_keys game late");
+      await run("revoke game");
+      await run("event game ended");
+      await run("resume game");
+      const token = await run("observer_token game");
+      await run("finish game won put:late:c delete:score");
+      const expected = [
+        "0:-:-:0:score,é:score=-,é=61",
+        "1:0:-:0:score:score=31,é=61",
+        "2:2:-:0:é:score=31,é=62",
+        "2:-:-:0:late:late=-,score=31,é=62",
+        "3:0:-:0:late,score:late=63,score=-,é=62",
+      ].join(" ");
+      for (const archive of ["archive-1", "archive-2"]) {
+        assert.equal(await run("recording match"), expected);
+        archived.cluster.signalNode(archive, "SIGSTOP");
+        assert.equal(await guest(`recording match ${token}`), expected);
+        archived.cluster.signalNode(archive, "SIGCONT");
+      }
+      await assert.rejects(guest("recording match"), { code: "unauthorized" });
+      await assert.rejects(run("recording other"), { code: "not_found" });
+
+      // The values exceed one page.
+      await run("delegate large large large record");
+      for (let index = 0; index < 20; index++)
+        await run(`apply large put:large:${String(index % 10).repeat(60_000)}`);
+      await run("commit large");
+      assert.equal((await run("recording large")).split(" ").length, 21);
+    });
+
     test(`${sdk} says how to add an archive`, async (context) => {
       const guest = await startGuest(context, sdk);
       await assert.rejects(guest("changes item/ - 1"), /error invalid .*--archives 1/);
       await assert.rejects(guest("history key -"), /error invalid .*--archives 1/);
+      const run = await startOwner(context, sdk);
+      await assert.rejects(run("recording match"), /error invalid .*--archives 1/);
+      await assert.rejects(run(`delegate game match ${sdk} record`), /error invalid .*an archive/);
     });
   }
 });

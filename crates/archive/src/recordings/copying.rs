@@ -17,7 +17,7 @@ use super::Recordings;
 use super::catalog::Recording;
 use super::chunks::check_chunk;
 use super::store::{ChunkKind, GAP_TABLE, RETENTION_TABLE, SegmentId, View};
-use super::writer::Change;
+use super::writer::StoreChange;
 
 const CATALOG_PAGE_LENGTH: usize = 2048;
 const RECORDINGS_PER_STEP: usize = 256;
@@ -185,12 +185,12 @@ impl Copier {
             && !self.peers.is_empty()
             && self.recordings.is_corrupt.load(Ordering::Relaxed)
         {
-            return drop(self.recordings.apply_change(Change::Discard));
+            return drop(self.recordings.apply_change(StoreChange::Discard));
         }
         if let Some(heights) = header.ok().and_then(|header| header.skipped_heights)
             && self.ask_peers(|recordings, peer| copy_catalog(recordings, peer, heights))
         {
-            drop(self.recordings.apply_change(Change::CatalogEnd(heights)));
+            drop(self.recordings.apply_change(StoreChange::CatalogEnd(heights)));
         }
         (self.start_time, self.last_origin, self.hole_count) = (Instant::now(), Some(u64::MAX), 0);
     }
@@ -237,7 +237,7 @@ fn copy_catalog(
         else {
             return Err(create_response_error());
         };
-        recordings.apply_change(Change::Catalog(entries))?;
+        recordings.apply_change(StoreChange::Catalog(entries))?;
         position = next;
     }
     Ok(())
@@ -276,7 +276,7 @@ fn copy_gaps(
                 .counters
                 .copied_chunk_count
                 .fetch_add(uploads.len() as u64, Ordering::Relaxed);
-            recordings.apply_change(Change::Uploads {
+            recordings.apply_change(StoreChange::Uploads {
                 uploads,
                 is_copy: true,
                 arrival_time: Instant::now(),

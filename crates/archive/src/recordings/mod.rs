@@ -35,8 +35,8 @@ pub use self::copying::{Copier, CopyAnswer, CopyRequest, RecordingPeer};
 use self::reader::Reader;
 pub use self::reader::Reading;
 use self::store::{Store, View};
-pub use self::writer::Writer;
-use self::writer::{Change, Confirmation};
+use self::writer::Confirmation;
+pub use self::writer::{StoreChange, Writer};
 use crate::files::{is_corruption, remove_directory, sync_directory};
 
 /// For this long after the peers were asked for a recording's gaps, a reader is told of its holes.
@@ -79,8 +79,8 @@ pub struct Recordings {
     store: RwLock<Option<Store>>,
     /// The last block whose positions readers see, or 0 before this process has had a new one.
     height: watch::Sender<Height>,
-    changes: Sender<(Change, Confirmation)>,
-    change_receiver: Receiver<(Change, Confirmation)>,
+    changes: Sender<(StoreChange, Confirmation)>,
+    change_receiver: Receiver<(StoreChange, Confirmation)>,
     repairs: Mutex<Repairs>,
     is_corrupt: AtomicBool,
     pub counters: RecordingCounters,
@@ -186,12 +186,12 @@ impl Recordings {
         uploads: Vec<ChunkUpload>,
         confirm: impl FnOnce() + Send + 'static,
     ) {
-        let change = Change::Uploads { uploads, is_copy: false, arrival_time: Instant::now() };
+        let change = StoreChange::Uploads { uploads, is_copy: false, arrival_time: Instant::now() };
         drop(self.changes.send((change, Box::new(confirm))));
     }
 
     /// Returns once the writer has synced `change`.
-    fn apply_change(&self, change: Change) -> Result<(), Error> {
+    fn apply_change(&self, change: StoreChange) -> Result<(), Error> {
         let (sender, confirmation) = crossbeam_channel::bounded(1);
         drop(self.changes.send((change, Box::new(move || _ = sender.send(())))));
         confirmation

@@ -15,7 +15,6 @@ use tempfile::TempDir;
 
 use super::catalog::{Committed, Phase, Recording};
 use super::store::{ChunkKind, FORMAT_VERSION, Header, encode_chunk_key, list_index_keys};
-use super::writer::Change;
 use super::*;
 
 const CHAIN_ID: ChainId = ChainId([1; 8]);
@@ -83,12 +82,12 @@ fn create_upload(
     ChunkUpload { source, clock_ms: 1000 * end, chunk }
 }
 
-fn describe_delegation(delegation: u64, index: EntryIndex, phase: Phase) -> Change {
+fn describe_delegation(delegation: u64, index: EntryIndex, phase: Phase) -> StoreChange {
     let mut recording = Recording::new(OWNER, Height(1));
     let segment = recording.borrow_segment(DelegationNumber(delegation));
     segment.committed = Some(Committed { sequence: Sequence(index), index, is_exact: true });
     segment.phase = phase;
-    Change::Catalog(vec![(ORIGIN, recording)])
+    StoreChange::Catalog(vec![(ORIGIN, recording)])
 }
 
 struct Fixture {
@@ -122,13 +121,17 @@ impl Fixture {
         Self { writer: Writer::new(recordings.clone()), recordings, state, _directory: directory }
     }
 
-    fn apply_change(&mut self, change: Change) {
+    fn apply_change(&mut self, change: StoreChange) {
         self.writer.apply_changes([(change, Box::new(|| {}) as _)]).unwrap();
     }
 
     fn store_upload(&mut self, upload: ChunkUpload) {
         let arrival_time = Instant::now();
-        self.apply_change(Change::Uploads { uploads: vec![upload], is_copy: false, arrival_time });
+        self.apply_change(StoreChange::Uploads {
+            uploads: vec![upload],
+            is_copy: false,
+            arrival_time,
+        });
     }
 
     /// With `reports_holes`, every gap that has a timeout is overdue.

@@ -31,7 +31,7 @@ const REMOVALS_PER_BLOCK: usize = 1024;
 /// Is called once a change is synced, and dropped if that fails.
 pub type Confirmation = Box<dyn FnOnce() + Send>;
 
-pub enum Change {
+pub enum StoreChange {
     /// Chunks that `check_chunk` has accepted, from a peer if `is_copy`.
     Uploads { uploads: Vec<ChunkUpload>, is_copy: bool, arrival_time: Instant },
     /// A part of a peer's catalog.
@@ -85,7 +85,7 @@ impl Writer {
     /// Takes as many of `changes` as one sync should cover.
     pub fn apply_changes(
         &mut self,
-        changes: impl IntoIterator<Item = (Change, Confirmation)>,
+        changes: impl IntoIterator<Item = (StoreChange, Confirmation)>,
     ) -> io::Result<()> {
         let recordings = self.recordings.clone();
         let guard = recordings.lock_store();
@@ -93,7 +93,7 @@ impl Writer {
         for (change, confirmation) in changes {
             let mut batch = Batch::new(store)?;
             match change {
-                Change::Uploads { uploads, is_copy, arrival_time } => {
+                StoreChange::Uploads { uploads, is_copy, arrival_time } => {
                     // Each rounding makes the arrival later.
                     let queued_ms = arrival_time.elapsed().as_millis() as u64;
                     let arrival_ms = (store.read_clock_ms() + 1).saturating_sub(queued_ms);
@@ -104,7 +104,7 @@ impl Writer {
                         }
                     }
                 }
-                Change::Catalog(entries) => {
+                StoreChange::Catalog(entries) => {
                     for (origin, other) in entries {
                         batch.update_recording((origin, Some(other.owner)), |_, recording| {
                             recording.merge_peer(other);
@@ -112,10 +112,10 @@ impl Writer {
                         })?;
                     }
                 }
-                Change::CatalogEnd(heights) => {
+                StoreChange::CatalogEnd(heights) => {
                     batch.header.skipped_heights.take_if(|skipped| *skipped == heights);
                 }
-                Change::Discard => {
+                StoreChange::Discard => {
                     return Err(crate::files::create_corruption_error(
                         "a read has found it corrupt",
                     ));
