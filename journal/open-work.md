@@ -55,6 +55,8 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 - The simulator runs no relay. Their seeded test has a model of the ledger and the executor, without failovers or additions.
 - When the key that signed a relay's own token is withdrawn, its executor closes the subscription. All spectators of that delegation then reconnect, and may be told of dropped updates.
+- During an outage of the ledger or of all archives, every spectator tries all relays once a second. That load is not measured.
+- A relay serves a delayed token only while the ledger retains the match's name. Delayed spectators have run only up to 2,000, without slow links or a restore.
 - A relay reads all principals once per block. Its reads of the state are limited per connection, and not per token.
 - A delivery's cost is measured only without TLS and WebSocket. No test has a relay in C or C#, in a rolling upgrade, or with an expired checkpoint.
 
@@ -84,6 +86,7 @@ Read or seen once, without a case.
 - The browser bundle exceeds 200 kB (bug 136), and one test keeps it under 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 
 - `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
+- An update costs 50 µs in TypeScript, against 40, and is not measured in C#.
 - An update costs 50 µs in TypeScript, against 40. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
 - `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.03 to 1.38 s ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.

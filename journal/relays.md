@@ -18,7 +18,6 @@ Each observer also read the ledger at every change of its delegation.
 | No relay answers | The open fails, or the handle keeps trying. | The executor as a fallback. Its players would pay for the relays' outage. |
 
 A relay is a client of the other nodes, and that protocol only grows. So `upgrade status` lists it, but it does not block `upgrade finalize`.
-A delayed token needs another source for the hub's mirror, and a delay in the key of an audience. The shards and the client need no change.
 
 ## What the seeded test found
 
@@ -50,6 +49,19 @@ Joins and reads are answered only in the first row. The handle outlasts a refusa
 
 A spectator that changed relays took the next by index, so a rolling restart piled them all onto one. It now takes a random one, and probes its first on a second connection (349).
 The probe also starts that relay's copy. Moving at once instead would give each first arrival `updates_dropped`.
+
+## Delayed tokens
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The token | A variant of `Access`, which every existing check refuses | A field of the observer's token. Each place that ignored it would have been a leak. |
+| Who enforces the delay | The archive, on each page. A relay keeps one copy per lineage and delay. | A buffer on the relay. It would need a live token, a clock, and two minutes before a new relay serves. |
+| A move or a resume | `Started` and `Opened` with the successor's number | Showing the lineage as one delegation. Its versions would be wrong. |
+| A returning spectator's delegation has ended | Only the recording says so. | The lookup that live spectators use. It would report a rollback. |
+| The arena's live view | A watch of the public records, without a token | An observer's token, which reads every army. |
+| Its replay | The delayed token | A token without a delay, issued at the end. One token cannot be handed out too early. |
+
+In one run of `bench` with 2,000 spectators of 10 matches and a delay of 5 s, on a host with a load of 130, no copy was early, and the p99 delivery was 62 ms beyond the delay. A relay and an executor died, and the longest pause was 0.34 s.
 
 ## Cost
 

@@ -200,6 +200,31 @@ fn spectators_keep_exact_copies_when_a_relay_and_an_executor_die() {
 }
 
 #[test]
+fn delayed_spectators_get_exact_copies_and_none_early() {
+    let text = r#"
+        name = "delays"
+        seed = 1
+        warmup_s = 10
+        duration_s = 12
+        drain_s = 60
+        cluster = { executor_count = 3, relay_count = 2, archive_count = 2 }
+        match_group = [
+            { count = 4, lifetime_s = [20, 60], record_count = [5, 20], standby = true },
+            { count = 4, lifetime_s = [20, 60], record_count = [5, 20], private_fraction = 0.3 },
+        ]
+        spectators = { count = 40, match_count = 6, skew = 1.0, delay_s = 3 }
+        event = [
+            { at_s = 1, action = "kill", target = "relay_busiest", duration_s = 2 },
+            { at_s = 4, action = "kill", target = "executor_busiest", duration_s = 3 },
+            { at_s = 9, action = "kill", target = "archive_random", duration_s = 2 },
+        ]
+        expect = { max_violations = 0, min_spectator_bytes_per_s = 100 }
+    "#;
+    let details = &run_scenario(text)["details"];
+    assert!(get_number(&details["counters"]["checked_copies"]) > 2000.0, "{details}");
+}
+
+#[test]
 fn resume_time_does_not_wait_for_the_next_tick() {
     // Nearly every next tick is after the run, which would make `resume_s` infinite or unmeasured.
     let text = r#"

@@ -8,11 +8,13 @@ import {
   type Delegation,
   type HandleEvent,
 } from "@leasehold/client";
+import { findElement } from "./elements.js";
 import { acquireSecret } from "./identity.js";
 import {
   CHAIN_HEADER,
   Command,
   decodeWorld,
+  EMPTY_WORLD,
   getMatchPrefix,
   getWalletKey,
   STALE_PAGE_STATUS,
@@ -21,8 +23,6 @@ import {
 } from "./records.js";
 import {
   appendChatLine,
-  EMPTY_WORLD,
-  findElement,
   formatTicks,
   isFighting,
   liveBoard,
@@ -64,8 +64,6 @@ const model: Model = {
 };
 /** Its client presents the token, so the ledger also shows it the player's private records. */
 let connection: { token: string; client: Client; handle?: Delegation } | undefined;
-/** The match on the boards, which stays there after its end. */
-let matchName: string | undefined;
 let noticeTimer: ReturnType<typeof setTimeout> | undefined;
 /** The token of the seat whose surrender has yet to commit. */
 let surrenderToken: string | undefined;
@@ -81,7 +79,7 @@ function setNotice(text?: string): void {
 }
 
 function resetBoards(name?: string): void {
-  matchName = name;
+  model.matchName = name;
   model.live = model.committed = EMPTY_WORLD;
   model.executor = model.standby = undefined;
   findElement("chat-log").replaceChildren();
@@ -113,7 +111,7 @@ function applySession(session: Session): void {
 }
 
 async function joinMatch({ name, token }: NonNullable<Session["match"]>): Promise<void> {
-  if (name !== matchName) resetBoards(name);
+  if (name !== model.matchName) resetBoards(name);
   const current: typeof connection = { token, client: new Client({ ...settings, token }) };
   connection = current;
   const handleCurrentEvent = (event: HandleEvent): void => {
@@ -207,9 +205,9 @@ async function readLedger(): Promise<void> {
   model.balance = records.getInteger(wallet);
   model.swordOwner = records.getText(SWORD_KEY) ?? undefined;
   model.isSwordLocked = records.getDelegation(SWORD_KEY) !== null;
-  const [name, current] = [matchName, connection];
+  const [name, current] = [model.matchName, connection];
   if (name === undefined) return;
-  const isCurrent = (): boolean => name === matchName && current === connection;
+  const isCurrent = (): boolean => name === model.matchName && current === connection;
   try {
     for await (const page of (current?.client ?? publicClient).listRecords(getMatchPrefix(name)))
       if (isCurrent()) model.committed = decodeWorld(page);

@@ -21,9 +21,11 @@ import {
   getWalletKey,
   HOUSE,
   isDefeated,
+  SPECTATOR_DELAY_MS,
   SWORD_KEY,
   SWORD_PRICE,
   TICK_MS,
+  type Broadcast,
   type Session,
 } from "./records.js";
 
@@ -43,6 +45,9 @@ const RELEASE_TIMEOUT_MS = 10_000;
 const RELEASE_POLL_INTERVAL_MS = 100;
 const SWORD_LOCK_MESSAGE = "The sword is locked in a match.";
 const RETRY_DELAY_MS = 400;
+const MAX_BROADCASTS = 20;
+/** The archive keeps a recording this long by default. */
+const REPLAY_VALIDITY_MS = 7 * 24 * 3_600_000;
 /** The errors of a retry that say nothing about the first attempt. */
 const INCONCLUSIVE_CODES = ["outcome_unknown", "unavailable", "overloaded", "expired"];
 /** The errors of a join that lost the race with the match's end, and charged nothing. */
@@ -87,13 +92,15 @@ async function retryUntilKnown<T>(request: () => Promise<T>): Promise<T> {
   }
 }
 
-function describeOutcome(reason: Error, playerName: string): string {
+/** Without `playerName`, the text is for spectators. */
+function describeOutcome(reason: Error, playerName?: string): string {
   if (!(reason instanceof EndedError)) return reason.message;
   const continuation = reason.delegation.end?.continuation;
   const outcome = continuation?.type === "terminal" ? continuation.value : undefined;
-  if (outcome?.type !== "finished") return "The match was cancelled, and your fee was returned.";
+  const refund = playerName === undefined ? "" : ", and your fee was returned";
+  if (outcome?.type !== "finished") return `The match was cancelled${refund}.`;
   const winner = new TextDecoder().decode(outcome.value);
-  if (winner === "") return "The match is a draw, and your fee was returned.";
+  if (winner === "") return `The match is a draw${refund}.`;
   return winner === playerName
     ? "You won, and the prize is in your wallet."
     : `${winner} won the match.`;
@@ -105,6 +112,8 @@ function removeFromLobby(player: Player): void {
 }
 
 export class Game {
+  /** The latest matches, newest first. */
+  readonly broadcasts: Broadcast[] = [];
   readonly #players = new Map<string, Player>();
   readonly #matches = new Set<Match>();
   /** Joins and trades run one at a time, so a checked balance or a free slot stays valid. */
@@ -335,13 +344,21 @@ export class Game {
         durationMs: MATCH_DURATION_MS,
         standby: true, // One executor's failure loses nothing.
         reassign: true, // After the failure of both, the match continues from its last checkpoint.
+        record: true, // For the delayed view and the replay.
         autoResume: true,
         subscribe: true,
       }),
     );
     const match = { name, handle, playerNames };
     this.#matches.add(match);
-    void handle.closed.then(() => this.#matches.delete(match));
+    const terms = { delayMs: SPECTATOR_DELAY_MS, validityMs: REPLAY_VALIDITY_MS };
+    const broadcast: Broadcast = { name, playerNames, token: handle.issueObserverToken(terms) };
+    this.broadcasts.unshift(broadcast);
+    this.broadcasts.splice(MAX_BROADCASTS);
+    void handle.closed.then((reason) => {
+      this.#matches.delete(match);
+      broadcast.result = describeOutcome(reason);
+    });
     // The server keeps no state of the battle, so a rollback needs no repair.
     handle.addListener((event) => {
       if (event.type === "rolled_back") handle.acknowledgeRollback();

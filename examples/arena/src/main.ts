@@ -16,7 +16,10 @@ const PRESENCE_INTERVAL_MS = 500;
 const FILES = new Map([
   ["/", { path: "../public/index.html", type: "text/html; charset=utf-8" }],
   ["/arena.css", { path: "../public/arena.css", type: "text/css" }],
-  ["/bundle.js", { path: "bundle.js", type: "text/javascript" }],
+  ["/play.js", { path: "pages/play.js", type: "text/javascript" }],
+  ["/watch", { path: "../public/watch.html", type: "text/html; charset=utf-8" }],
+  ["/watch.css", { path: "../public/watch.css", type: "text/css" }],
+  ["/watch.js", { path: "pages/watch.js", type: "text/javascript" }],
 ]);
 /** The SDK compiles WebAssembly, and connects to the nodes over WebSocket. */
 const SECURITY_POLICY =
@@ -32,7 +35,7 @@ const binary =
   process.env.LEASEHOLD_BINARY ??
   fileURLToPath(new URL("../../../target/release/leasehold", import.meta.url));
 // The third executor takes over when the two of a match are killed.
-const cluster = await DevCluster.start(binary, ["--executors", "3"]);
+const cluster = await DevCluster.start(binary, ["--executors=3", "--archives=1", "--relays=1"]);
 const profile = await loadProfile(cluster.profilePath);
 const client = new Client(profile);
 let game: Game;
@@ -92,14 +95,15 @@ async function handleRequest({ url = "", method, headers }: IncomingMessage): Pr
       type: file.type,
       body: await readFile(new URL(file.path, import.meta.url)),
     };
-  if (url === "/settings")
-    return createJson(200, { chainId: profile.chainId, ledgerUrls: profile.ledgerUrls });
+  const { chainId, ledgerUrls, archiveUrls, relays } = profile;
+  if (url === "/settings") return createJson(200, { chainId, ledgerUrls, archiveUrls, relays });
+  if (url === "/broadcasts") return createJson(200, { chainId, broadcasts: game.broadcasts });
   const action = ACTIONS.get(url);
   // Only the page itself may act, not another site that the browser has open.
   if (!action || method !== "POST" || !listOrigins().includes(headers.origin ?? ""))
     return createJson(404, { error: `Open ${listOrigins().join(" or ")}.` });
   // A restart creates another chain, which a tab with the old settings could not show.
-  if ((headers[CHAIN_HEADER] ?? profile.chainId) !== profile.chainId)
+  if ((headers[CHAIN_HEADER] ?? chainId) !== chainId)
     return createJson(STALE_PAGE_STATUS, { error: "The game server has restarted." });
   try {
     const player = await game.findPlayer(headers.authorization ?? "");

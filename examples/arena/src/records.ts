@@ -7,6 +7,8 @@ export const SWORD_KEY = "arena/sword";
 export const HOUSE = "house";
 export const TICK_MS = 100;
 export const MAX_TICKS = 1800;
+/** A player could watch too, and soldiers cross the field in less than this. */
+export const SPECTATOR_DELAY_MS = 15_000;
 
 /** The first byte of each input of the program. */
 export const Command = { Move: 0, Shift: 1, Train: 2, Surrender: 3 };
@@ -65,6 +67,16 @@ export interface Session {
   result?: string;
 }
 
+/** What the game server tells everyone about a match. */
+export interface Broadcast {
+  name: string;
+  playerNames: string[];
+  /** A delayed token. An observer's token without a delay would show a player the hidden armies. */
+  token: string;
+  /** How the match ended. */
+  result?: string;
+}
+
 /** The fee is added to the zeros at its start. */
 export function encodeEmptySeat(name: string): Uint8Array {
   return Uint8Array.of(...new Uint8Array(SEAT_NAME_OFFSET), ...new TextEncoder().encode(name));
@@ -113,6 +125,8 @@ export function decodeWorld(records: {
   // The ledger deletes the armies with the outcome, so the executor's last state is shown without them.
   return world.isFinished ? { ...world, units: [], orders: new Map() } : world;
 }
+
+export const EMPTY_WORLD = decodeWorld({ keys: [], values: [] });
 
 /** A new seat has no health either, but it has no orders yet. */
 export function isDefeated({ seats, orders }: World, slot: number): boolean {

@@ -1,8 +1,8 @@
 /** Shows what the page knows. */
 
 import { BASE_HEALTH, Board } from "./board.js";
+import { findElement, setText } from "./elements.js";
 import {
-  decodeWorld,
   ENTRY_FEE,
   HOUSE,
   isDefeated,
@@ -12,12 +12,13 @@ import {
   type World,
 } from "./records.js";
 
-export const EMPTY_WORLD = decodeWorld({ keys: [], values: [] });
 const MAX_CHAT_LENGTH = 200;
 const MAX_CHAT_LINES = 100;
 
 export interface Model {
   session: Session;
+  /** The match on the boards, which stays there after its end. */
+  matchName?: string;
   /** The executor's state, and the ledger's last checkpoint of it. */
   live: World;
   committed: World;
@@ -37,16 +38,10 @@ export interface Model {
   unreachableServices: Set<string>;
 }
 
-export const findElement = (id: string): HTMLElement => document.getElementById(id) as HTMLElement;
 const createBoard = (id: string): Board =>
   new Board(document.querySelector(`svg#${id}`) as SVGSVGElement);
 export const liveBoard = createBoard("live");
 const ledgerBoard = createBoard("committed");
-
-function setText(id: string, text: string): void {
-  const element = findElement(id);
-  if (element.textContent !== text) element.textContent = text;
-}
 
 export const formatTicks = (tickCount: number): string =>
   `${((tickCount * TICK_MS) / 1000).toFixed(1)} s`;
@@ -167,5 +162,9 @@ export function renderPage(model: Model): void {
   ledgerBoard.draw(committed, session.match?.slot);
   renderPlayers(model);
   findElement("chat").hidden = !session.match;
+  Object.assign(findElement("replay"), {
+    hidden: Boolean(session.match) || model.matchName === undefined,
+    href: `watch#replay/${model.matchName ?? ""}`,
+  });
   renderButtons(model);
 }

@@ -1,28 +1,12 @@
 // The tests run in order, and continue each other's game.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { createInterface } from "node:readline";
 import { after, test } from "node:test";
-import { fileURLToPath } from "node:url";
 import { Client } from "@leasehold/client";
 import WebSocket from "ws";
 import { launchBrowser } from "../../../tests/http/browser.js";
+import { startServer, stopServer } from "./server.js";
 
-let server;
-
-/** Returns the page's URL. */
-async function startServer(port = 0) {
-  server = spawn(process.execPath, [fileURLToPath(new URL("../dist/main.js", import.meta.url))], {
-    stdio: ["ignore", "pipe", "inherit"],
-    env: { ...process.env, PORT: port },
-  });
-  const [line] = await once(createInterface(server.stdout), "line");
-  return line.replace("Play at ", "");
-}
-
-const stopServer = () => server.kill() && once(server, "exit");
 after(stopServer);
 const url = await startServer();
 const browser = await launchBrowser();

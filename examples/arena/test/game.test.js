@@ -12,7 +12,7 @@ import { Command, getWalletKey, SWORD_KEY } from "../dist/records.js";
 const cluster = await DevCluster.start(
   process.env.LEASEHOLD_BINARY ??
     fileURLToPath(new URL("../../../target/release/leasehold", import.meta.url)),
-  ["--executors", "2"],
+  ["--executors", "2", "--archives", "1"],
 );
 const client = new Client(await loadProfile(cluster.profilePath));
 after(async () => {
