@@ -57,6 +57,7 @@ pub use snapshot::{
 };
 pub use state::{LATE_RENEWAL_BLOCKS, Lease, State};
 pub use store::{
-    Page, RangePart, RecordStore, SharedPage, StoreChange, count_uncached_reads, read_range_pages,
+    MAX_RANGE_DELETIONS, Page, RangePart, RecordStore, SharedPage, StoreChange,
+    count_uncached_reads, read_range_pages,
 };
 pub use watches::{CheckpointChange, WatchKeys};

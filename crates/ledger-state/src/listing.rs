@@ -1,6 +1,6 @@
 //! One page of a listing of records.
 //!
-//! Any number of withheld records, locks of absent keys and recent deletions can lie between two records of a
+//! Any number of withheld records, locks of absent keys and deletions can lie between two records of a
 //! page. A client's cursor cannot name a withheld key, so the node scans past them, in slices.
 
 use leasehold_protocol::limits::MAX_RECORDS;
@@ -31,6 +31,13 @@ pub(crate) enum ListedKey<'a> {
 }
 
 impl ListedKey<'_> {
+    fn count_scanned_keys(&self) -> usize {
+        match self {
+            Self::Text(_) => 1,
+            Self::Stored(change) => change.count_scanned_keys(),
+        }
+    }
+
     fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Text(key) => key.as_bytes(),
@@ -65,10 +72,11 @@ impl Listing {
         let mut views = state.read_views(self.keys.iter());
         let count_bytes = |view: &RecordView<'_>| view.get_value().map_or(0, <[u8]>::len);
         let mut value_bytes: usize = views.iter().map(count_bytes).sum();
-        let (mut has_more, mut last_key) = (false, None);
-        for (key_count, (key, view)) in (1..).zip(self.iterate_records(state)) {
+        let (mut has_more, mut last_key, mut key_count) = (false, None, 0);
+        for (key, view) in self.iterate_records(state) {
             let text = key.as_ref();
-            if key_count == SLICE_KEYS {
+            key_count += key.count_scanned_keys();
+            if key_count >= SLICE_KEYS {
                 last_key = Some(text.to_owned());
             }
             if view.is_listed() && !state.hides_record(text, &view, viewer) {
@@ -92,7 +100,7 @@ impl Listing {
         Ok(Some(Answer::Listing { keys, records: collect_records(state, &views), has_more }))
     }
 
-    /// Yields the remaining keys that have a value, a lock, a held credit or a recent deletion.
+    /// Yields the remaining keys that have a value, a lock, a held credit or a deletion.
     pub(crate) fn iterate_records<'a>(
         &'a self,
         state: &'a State,

@@ -55,6 +55,10 @@ impl RecordMap {
         self.records.layers.seal_changes(height);
     }
 
+    pub fn prepare_scan(&mut self) {
+        self.records.layers.prepare_scan();
+    }
+
     pub fn iterate_charges(&self) -> impl Iterator<Item = Charge> {
         self.records.iterate_record_pages().flat_map(|page| {
             (0..page.len()).map(move |index| {

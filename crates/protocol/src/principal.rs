@@ -42,9 +42,10 @@ pub enum PrincipalChange {
 
 impl Principal {
     pub fn may_write(&self, key: &str) -> bool {
-        self.permissions.iter().any(
-            |permission| matches!(permission, Permission::Write(prefix) if key.starts_with(prefix)),
-        )
+        // An empty string has a dangling pointer, with which glibc's masked `memcmp` takes 150 ns.
+        let is_prefix = |prefix: &str| prefix.is_empty() || key.starts_with(prefix);
+        (self.permissions.iter())
+            .any(|permission| matches!(permission, Permission::Write(prefix) if is_prefix(prefix)))
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use leasehold_ledger_state::{
-    Page, RangePart, RecordStore, SharedPage, StoreChange, read_range_pages,
+    MAX_RANGE_DELETIONS, Page, RangePart, RecordStore, SharedPage, StoreChange, read_range_pages,
 };
 use leasehold_protocol::Height;
 
@@ -31,8 +31,6 @@ const FORMAT_VERSION: u8 = 1;
 /// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not
 /// sort before it, or that is empty. A record's key is nonempty UTF-8, which has no such byte.
 const HEIGHT_KEY: &[u8] = &[0xff];
-/// A leader takes one long read for a stalled disk. Each deletion can hide a block of its own.
-const MAX_RANGE_DELETIONS: usize = 256;
 
 struct Shared {
     /// Dropping the tables of an old version deletes files, which the next batch does for the readers.
@@ -70,8 +68,7 @@ impl DiskStore {
                 fs::remove_dir_all(&partial_directory)?;
             }
             let database = Database::create(&partial_directory, cache_bytes)?;
-            let changes =
-                pages.flat_map(|page| page.map_or_else(|error| vec![Err(error)], list_changes));
+            let changes = pages.flat_map(iterate_changes);
             database.write_batch(changes.chain([Ok(encode_height(height))]))?;
             database.compact_tables()?;
             drop(database);
@@ -159,7 +156,7 @@ impl RecordStore for DiskStore {
 
     fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
         let (mut pages, mut page, end) = (Vec::new(), Page::default(), end.min(HEIGHT_KEY));
-        let (mut deletion_count, mut next_start) = (0, None);
+        let (mut deletion_count, mut last_deleted_key) = (0, None);
         for entry in self.tables.iterate_range(start.min(end)..end) {
             let (key, value) = entry.map_err(|error| self.add_directory(error))?;
             let Some(value) = value else {
@@ -167,18 +164,18 @@ impl RecordStore for DiskStore {
                 if deletion_count < MAX_RANGE_DELETIONS {
                     continue;
                 }
-                next_start = Some(key.to_vec());
+                last_deleted_key = Some(key.to_vec());
                 break;
             };
             while !page.try_push(&key, &[&value]) {
                 pages.push(std::mem::take(&mut page).into());
                 if pages.len() >= max_count {
-                    return Ok(RangePart { pages, next_start });
+                    return Ok(RangePart { pages, last_deleted_key });
                 }
             }
         }
         pages.extend((!page.is_empty()).then(|| page.into()));
-        Ok(RangePart { pages, next_start })
+        Ok(RangePart { pages, last_deleted_key })
     }
 
     fn write_batch(
@@ -199,9 +196,9 @@ impl RecordStore for DiskStore {
     }
 }
 
-fn list_changes(page: SharedPage) -> Vec<io::Result<StoreChange>> {
-    let entries = (0..page.len()).map(|index| page.get_entry(index));
-    entries.map(|(key, value)| Ok(StoreChange::new(key, Some(value)))).collect()
+fn iterate_changes(page: io::Result<SharedPage>) -> impl Iterator<Item = io::Result<StoreChange>> {
+    let (page, error) = page.map_or_else(|error| (None, Some(error)), |page| (Some(page), None));
+    page.into_iter().flat_map(StoreChange::iterate_page).map(Ok).chain(error.map(Err))
 }
 
 fn encode_height(height: Height) -> StoreChange {

@@ -14,8 +14,8 @@ use std::{fs, thread};
 
 use fixture::*;
 use leasehold_ledger_state::{
-    Page, RecordStore, SharedPage, State, StoreChange, StoreId, is_corrupt_snapshot,
-    receive_transfer,
+    Listing, Page, RecordStore, SharedPage, State, StoreChange, StoreId, Viewer,
+    is_corrupt_snapshot, receive_transfer,
 };
 use leasehold_store::{DiskStore, StoreDirectory};
 
@@ -525,7 +525,7 @@ fn reads_a_long_run_of_deletions_in_bounded_parts() {
 
     let part = store.read_range(keys[771].as_bytes(), b"z", 1).unwrap();
     assert!(part.pages.is_empty());
-    assert!(part.next_start.is_some_and(|start| &start[..] < keys[1100].as_bytes()));
+    assert!(part.last_deleted_key.is_some_and(|start| &start[..] < keys[1100].as_bytes()));
     let state = ledger.state.with_record_store(store);
     let query = Query::ListRecords { prefix: "key/".to_owned(), after: None, limit: 100 };
     let Ok(Answer::Listing { keys: listed_keys, .. }) = state.answer_query(&query) else {
@@ -533,4 +533,27 @@ fn reads_a_long_run_of_deletions_in_bounded_parts() {
     };
     assert_eq!(Vec::from_iter(listed_keys.iter()), kept_indexes.map(format_key));
     assert_eq!(state.iterate_record_pages().map(|page| page.len()).sum::<usize>(), 6);
+}
+
+#[test]
+fn lists_a_long_run_of_deletions_in_slices() {
+    let (_parent, directory) = create_directory();
+    let mut ledger = Ledger::new();
+    ledger.submit_all(vec![(OWNER, create_put("key/last", "value"))]);
+    let mut pages = ledger.state.iterate_record_pages().map(Ok);
+    let store = DiskStore::create(&directory, CACHE_BYTES, Height(0), &mut pages).unwrap();
+    let mut deletions =
+        (0..100_000).map(|index| StoreChange::new(format!("key/{index:06}").as_bytes(), None));
+    let state =
+        ledger.state.with_record_store(store.write_batch(Height(1), &mut deletions).unwrap());
+    let count_slices = || {
+        let mut listing = Listing::new("key/", None, 10).unwrap();
+        (1..).find_map(|slice_count| {
+            match listing.scan_slice(&state, Viewer::Anonymous).unwrap()? {
+                Answer::Listing { keys, .. } if keys.iter().eq(["key/last"]) => Some(slice_count),
+                answer => panic!("the listing is {answer:?}"),
+            }
+        })
+    };
+    assert_eq!([count_slices(), count_slices()], [Some(7), Some(1)]);
 }

@@ -243,10 +243,10 @@ impl State {
     /// Waits for the store, and returns the number of entries that it has read from there.
     pub fn prefetch_reads(&self, reads: &ReadSet) -> usize {
         let records = &self.maps.records;
-        let entries = reads
-            .prefixes
-            .iter()
-            .flat_map(|prefix| records.iterate_prefix(prefix.as_bytes(), &[]).take(MAX_RECORDS));
+        let entries = reads.prefixes.iter().flat_map(|prefix| {
+            let changes = records.iterate_prefix(prefix.as_bytes(), &[]);
+            changes.filter(|change| change.get_value().is_some()).take(MAX_RECORDS)
+        });
         let entries = Vec::from_iter(entries);
         let keys = || reads.iterate_keys().chain(entries.iter().map(|entry| entry.get_key()));
         let read_count = records.load_keys(keys());

@@ -148,6 +148,9 @@ impl PendingBlock {
         let change = Change::new(&self.state, owner, (&all_keys, keys.len()), &request.operations)?;
         let refunds = decode_refunds(&self.state, principal, (keys, temporary), &request.refunds)?;
         check_own_payments(request, &all_keys)?;
+        if !prefixes.is_empty() {
+            self.state.maps.records.prepare_scan();
+        }
         let mut claim = self.state.claim_prefixes(owner, request)?;
         let uncharged_count = self.check_prefix_quota(&claim)?;
         if !prefixes.is_empty() {

@@ -26,6 +26,12 @@ impl Deref for SharedPage {
 }
 
 impl SharedPage {
+    /// Copies the page first if it has another owner.
+    #[inline]
+    pub(super) fn make_mut(&mut self) -> &mut Page {
+        Arc::make_mut(&mut self.0).get_page_mut()
+    }
+
     /// Compares by identity.
     pub(super) fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

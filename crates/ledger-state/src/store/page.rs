@@ -253,7 +253,7 @@ impl Page {
         &mut self.data[start..start + length]
     }
 
-    fn release_capacity(&mut self) {
+    pub(super) fn release_capacity(&mut self) {
         if self.data.capacity() > self.data.len() + 2 * GROWTH_BYTES {
             // A copy, because allocators keep the block when a reallocation shrinks by under half.
             self.data = self.data.as_slice().to_vec();

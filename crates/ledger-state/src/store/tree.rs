@@ -45,6 +45,11 @@ impl Node {
         &self.page
     }
 
+    /// This node is a leaf, and in no tree.
+    pub fn get_page_mut(&mut self) -> &mut Page {
+        &mut self.page
+    }
+
     /// Returns the leaf in which `key` is or belongs.
     pub fn find_leaf<'a>(self: &'a Arc<Self>, key: &[u8]) -> &'a Arc<Self> {
         let mut node = self;

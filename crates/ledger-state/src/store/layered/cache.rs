@@ -4,28 +4,32 @@
 //! prefetched block and a read of a live match need no disk. A miss only waits for the store.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::hint::black_box;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use hashbrown::HashTable;
 use leasehold_protocol::Height;
-use xxhash_rust::xxh3::xxh3_64;
+use smallvec::SmallVec;
 
+use super::empty_ranges::EmptyRanges;
 use super::record_store::{RangePart, RecordStore, StoreChange};
-use crate::store::{ByteMap, Page, SharedPage};
+use super::set_index::compute_table_hash;
+use crate::store::{Page, SharedPage};
 
 /// The first byte of a record's entry that is a lock. The rows of their delegations bound them.
 pub const LOCK_TAG: u8 = 1;
+/// The shards that `warm_keys` locks at once, for about a microsecond.
+const WARMED_KEYS: usize = 16;
 const SHARD_COUNT: usize = 256;
 /// An entry stays while this many bytes are read after it, and for at most twice as many. That is
 /// 7 s of prefetching for 1,400 starts of 50 records a second.
-const GENERATION_BYTES: usize = 96 << 20;
-/// The slot in a hash table, and the rounding of two allocations.
-const ENTRY_OVERHEAD_BYTES: usize = 96;
+const GENERATION_BYTES: usize = 72 << 20;
+/// The slots in a hash table that is half full, and the rounding of an allocation.
+const ENTRY_OVERHEAD_BYTES: usize = 48;
 
 /// Counts the batches since the cache was created.
 type VersionNumber = u32;
-type Generation = HashMap<Box<[u8]>, Box<[u8]>>;
 
 thread_local! {
     static UNCACHED_READ_COUNT: Cell<u64> = const { Cell::new(0) };
@@ -37,14 +41,77 @@ pub fn count_uncached_reads() -> u64 {
     UNCACHED_READ_COUNT.get()
 }
 
-/// An entry is the first version for which it holds, a byte that is 0 if the key is absent, and the
-/// value. It also holds for every later version.
+/// The key's length (`u16`), the first version for which the entry holds, a byte that is 0 if the
+/// key is absent, the key and the value. It also holds for every later version.
+struct CacheEntry(Box<[u8]>);
+
+impl CacheEntry {
+    const HEADER_BYTES: usize = 7;
+
+    fn new(key: &[u8], value: Option<&[u8]>, version: VersionNumber) -> Self {
+        let (key_length, version) = ((key.len() as u16).to_le_bytes(), version.to_le_bytes());
+        let is_present = [u8::from(value.is_some())];
+        Self(
+            [&key_length[..], &version, &is_present, key, value.unwrap_or_default()]
+                .concat()
+                .into(),
+        )
+    }
+
+    #[inline]
+    fn get_key(&self) -> &[u8] {
+        &self.0[Self::HEADER_BYTES..][..u16::from_le_bytes([self.0[0], self.0[1]]).into()]
+    }
+
+    /// Returns `None` if the entry does not hold for `version`.
+    fn find_value(&self, version: VersionNumber) -> Option<Option<&[u8]>> {
+        let (&[_, _, first_version @ .., is_present], rest) =
+            self.0.split_first_chunk::<{ Self::HEADER_BYTES }>()?;
+        (VersionNumber::from_le_bytes(first_version) <= version)
+            .then(|| (is_present > 0).then(|| &rest[self.get_key().len()..]))
+    }
+}
+
+/// A key with its `compute_table_hash`.
+#[derive(Clone, Copy)]
+struct HashedKey<'a>(&'a [u8], u64);
+
+impl<'a> HashedKey<'a> {
+    #[inline]
+    fn new(key: &'a [u8]) -> Self {
+        Self(key, compute_table_hash(key))
+    }
+
+    /// A table uses the lowest and the highest bits.
+    fn get_shard_index(self) -> usize {
+        (self.1 >> 32) as usize % SHARD_COUNT
+    }
+}
+
+#[derive(Default)]
+struct EntryTable(HashTable<CacheEntry>);
+
+impl EntryTable {
+    #[inline]
+    fn find_entry(&self, HashedKey(key, hash): HashedKey<'_>) -> Option<&CacheEntry> {
+        self.0.find(hash, |entry| entry.get_key() == key)
+    }
+
+    fn remove_entry(&mut self, HashedKey(key, hash): HashedKey<'_>) -> Option<CacheEntry> {
+        Some(self.0.find_entry(hash, |entry| entry.get_key() == key).ok()?.remove().0)
+    }
+
+    fn insert_entry(&mut self, HashedKey(key, hash): HashedKey<'_>, entry: CacheEntry) {
+        let compute_hash = |entry: &CacheEntry| compute_table_hash(entry.get_key());
+        self.0.entry(hash, |other| other.get_key() == key, compute_hash).insert(entry);
+    }
+}
+
 #[derive(Default)]
 struct Shard {
-    /// Pages hold a lock in a third of the memory that a hash table needs.
-    locks: ByteMap,
-    /// The current generation, and the previous one.
-    generations: [Generation; 2],
+    locks: EntryTable,
+    /// The current generation of the other entries, and the previous one.
+    generations: [EntryTable; 2],
     generation_bytes: usize,
     latest_version: VersionNumber,
     /// The sorted hashes of the keys that the batch of `latest_version` changed.
@@ -55,53 +122,48 @@ fn is_lock(key: &[u8], value: Option<&[u8]>) -> bool {
     value.is_some_and(|value| value.first() == Some(&LOCK_TAG)) && str::from_utf8(key).is_ok()
 }
 
-/// Returns `None` if `entry` does not hold for `version`.
-fn decode_entry(entry: &[u8], version: VersionNumber) -> Option<Option<&[u8]>> {
-    let (&first_version, rest) = entry.split_first_chunk()?;
-    let (&is_present, value) = rest.split_first()?;
-    (VersionNumber::from_le_bytes(first_version) <= version)
-        .then_some((is_present > 0).then_some(value))
-}
-
 impl Shard {
     /// Returns `None` for a miss.
-    fn find_value(&self, key: &[u8], version: VersionNumber) -> Option<Option<&[u8]>> {
-        let recent = self.generations.iter().find_map(|entries| entries.get(key));
-        decode_entry(recent.map(Box::as_ref).or_else(|| self.locks.get_value(key))?, version)
+    fn find_value(&self, key: HashedKey<'_>, version: VersionNumber) -> Option<Option<&[u8]>> {
+        let recent = self.generations.iter().find_map(|entries| entries.find_entry(key));
+        recent.or_else(|| self.locks.find_entry(key))?.find_value(version)
     }
 
     /// Moves an entry of the previous generation to the current one.
-    fn renew_entry(&mut self, key: &[u8]) {
-        if let Some((key, entry)) = self.generations[1].remove_entry(key) {
+    fn renew_entry(&mut self, key: HashedKey<'_>) {
+        if let Some(entry) = self.generations[1].remove_entry(key) {
             self.insert_recent(key, entry);
         }
     }
 
-    fn insert_recent(&mut self, key: Box<[u8]>, entry: Box<[u8]>) {
+    fn insert_recent(&mut self, key: HashedKey<'_>, entry: CacheEntry) {
         if self.generation_bytes >= GENERATION_BYTES / SHARD_COUNT {
             self.generations.swap(0, 1);
-            self.generations[0].clear();
+            self.generations[0].0.clear();
             self.generation_bytes = 0;
         }
-        self.generation_bytes += key.len() + entry.len() + ENTRY_OVERHEAD_BYTES;
-        self.generations[0].insert(key, entry);
+        self.generation_bytes += entry.0.len() + ENTRY_OVERHEAD_BYTES;
+        self.generations[0].insert_entry(key, entry);
     }
 
-    fn insert_value(&mut self, key: &[u8], value: Option<&[u8]>, version: VersionNumber) {
-        let (version, is_present) = (version.to_le_bytes(), [u8::from(value.is_some())]);
-        let entry = [&version[..], &is_present, value.unwrap_or_default()].concat();
-        match is_lock(key, value) {
-            true => self.locks.insert(key, &entry),
-            false => self.insert_recent(key.into(), entry.into()),
+    /// Ignores a key that is too long for any store to have.
+    fn insert_value(&mut self, key: HashedKey<'_>, value: Option<&[u8]>, version: VersionNumber) {
+        if key.0.len() > u16::MAX.into() {
+            return;
+        }
+        let entry = CacheEntry::new(key.0, value, version);
+        match is_lock(key.0, value) {
+            true => self.locks.insert_entry(key, entry),
+            false => self.insert_recent(key, entry),
         }
     }
 
     /// Whether a value that was read from `version` is also that of the latest one. Blocks use the
     /// previous version until a merge has ended, and must be able to prefetch meanwhile.
-    fn is_current(&self, key: &[u8], version: VersionNumber) -> bool {
+    fn is_current(&self, key: HashedKey<'_>, version: VersionNumber) -> bool {
         version == self.latest_version
             || (version + 1 == self.latest_version
-                && self.changed_hashes.binary_search(&xxh3_64(key)).is_err())
+                && self.changed_hashes.binary_search(&key.1).is_err())
     }
 }
 
@@ -110,21 +172,24 @@ pub struct CachedStore {
     store: Arc<dyn RecordStore>,
     version: VersionNumber,
     shards: Arc<[Mutex<Shard>]>,
+    empty_ranges: EmptyRanges,
 }
 
 impl CachedStore {
     pub fn new(store: Arc<dyn RecordStore>) -> Self {
-        Self { store, version: 0, shards: (0..SHARD_COUNT).map(|_| Mutex::default()).collect() }
+        let shards = (0..SHARD_COUNT).map(|_| Mutex::default()).collect();
+        Self { store, version: 0, shards, empty_ranges: EmptyRanges::default() }
     }
 
-    fn lock_shard(&self, hash: u64) -> MutexGuard<'_, Shard> {
-        self.shards[hash as usize % SHARD_COUNT].lock().expect("no thread panics with the lock")
+    fn lock_shard(&self, index: usize) -> MutexGuard<'_, Shard> {
+        self.shards[index].lock().expect("no thread panics with the lock")
     }
 
     /// `page` is the store's result for `key`. Returns whether it has the key.
     fn insert_page(&self, key: &[u8], page: &Page) -> bool {
         let value = page.find_key(key).ok().map(|index| page.get_entry(index).1);
-        let mut shard = self.lock_shard(xxh3_64(key));
+        let key = HashedKey::new(key);
+        let mut shard = self.lock_shard(key.get_shard_index());
         if shard.is_current(key, self.version) {
             shard.insert_value(key, value, self.version);
         }
@@ -134,7 +199,9 @@ impl CachedStore {
 
 impl RecordStore for CachedStore {
     fn find_page(&self, key: &[u8]) -> io::Result<SharedPage> {
-        if let Some(value) = self.lock_shard(xxh3_64(key)).find_value(key, self.version) {
+        let hashed_key = HashedKey::new(key);
+        let shard_index = hashed_key.get_shard_index();
+        if let Some(value) = self.lock_shard(shard_index).find_value(hashed_key, self.version) {
             return Ok(value.map(|value| Page::from_entry(key, value)).unwrap_or_default().into());
         }
         let page = self.store.find_page(key)?;
@@ -149,13 +216,14 @@ impl RecordStore for CachedStore {
     }
 
     fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
-        self.store.read_range(start, end, max_count)
+        self.empty_ranges.read_range(&*self.store, start, end, max_count)
     }
 
     /// A failed read is left to the lookup that needs its result.
     fn prefetch_keys(&self, keys: &[&[u8]]) -> usize {
         let is_missing = |key: &&[u8]| {
-            let mut shard = self.lock_shard(xxh3_64(key));
+            let key = HashedKey::new(key);
+            let mut shard = self.lock_shard(key.get_shard_index());
             shard.renew_entry(key);
             shard.find_value(key, self.version).is_none()
         };
@@ -166,8 +234,32 @@ impl RecordStore for CachedStore {
             .count()
     }
 
+    /// A lock is a memory fence, so it takes them all first. Each pass then loads the next part of
+    /// every lookup. It skips a shard that is locked, and so cannot deadlock.
+    fn warm_keys(&self, keys: &[&[u8]]) {
+        for keys in keys.chunks(WARMED_KEYS) {
+            let try_lock_shard = |key: &&[u8]| {
+                let key = HashedKey::new(key);
+                Some((self.shards[key.get_shard_index()].try_lock().ok()?, key.1))
+            };
+            let shards =
+                SmallVec::<[_; WARMED_KEYS]>::from_iter(keys.iter().filter_map(try_lock_shard));
+            let mut searches = SmallVec::<[_; 3 * WARMED_KEYS]>::new();
+            for (shard, hash) in &shards {
+                let tables = shard.generations.iter().chain([&shard.locks]);
+                searches.extend(tables.map(|table| table.0.iter_hash(*hash)));
+            }
+            let entries = searches.iter_mut().filter_map(Iterator::next);
+            let entries = SmallVec::<[_; 3 * WARMED_KEYS]>::from_iter(entries);
+            let load_entry =
+                |bits, entry: &&CacheEntry| bits | entry.0[0] | entry.0[entry.0.len() - 1];
+            black_box(entries.iter().fold(0, load_entry));
+        }
+    }
+
     fn is_in_memory(&self, key: &[u8]) -> bool {
-        self.lock_shard(xxh3_64(key)).find_value(key, self.version).is_some()
+        let key = HashedKey::new(key);
+        self.lock_shard(key.get_shard_index()).find_value(key, self.version).is_some()
     }
 
     /// Each lock of a shard is short, because blocks continue meanwhile.
@@ -184,27 +276,27 @@ impl RecordStore for CachedStore {
         let mut changes = changes.inspect(|change| written_changes.push(change.clone()));
         let (store, version) = (self.store.write_batch(height, &mut changes)?, self.version + 1);
         let mut changes_by_shard = vec![Vec::new(); SHARD_COUNT];
-        for change in written_changes {
-            let hash = xxh3_64(change.get_key());
-            changes_by_shard[hash as usize % SHARD_COUNT].push((hash, change));
+        for change in &written_changes {
+            let key = HashedKey::new(change.get_key());
+            changes_by_shard[key.get_shard_index()].push((key, change.get_value()));
         }
-        for (index, changes) in (0..).zip(changes_by_shard) {
-            let mut hashes = Vec::from_iter(changes.iter().map(|&(hash, _)| hash));
+        for (index, changes) in changes_by_shard.into_iter().enumerate() {
+            let mut hashes = Vec::from_iter(changes.iter().map(|(key, _)| key.1));
             hashes.sort_unstable();
             let mut shard = self.lock_shard(index);
             (shard.latest_version, shard.changed_hashes) = (version, hashes);
             drop(shard);
-            for (_, change) in changes {
-                let (key, value) = (change.get_key(), change.get_value());
+            for (key, value) in changes {
                 let mut shard = self.lock_shard(index);
-                shard.generations.iter_mut().for_each(|entries| drop(entries.remove(key)));
-                match is_lock(key, value) {
+                shard.generations.iter_mut().for_each(|entries| drop(entries.remove_entry(key)));
+                match is_lock(key.0, value) {
                     true => shard.insert_value(key, value, version),
-                    false => shard.locks.remove(key),
+                    false => drop(shard.locks.remove_entry(key)),
                 }
             }
         }
-        Ok(Arc::new(Self { store, version, shards: self.shards.clone() }))
+        let empty_ranges = self.empty_ranges.apply_changes(&written_changes);
+        Ok(Arc::new(Self { store, version, shards: self.shards.clone(), empty_ranges }))
     }
 
     fn is_durable(&self) -> bool {
@@ -219,7 +311,7 @@ impl RecordStore for CachedStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::DurableMemoryStore;
+    use crate::store::{ByteMap, DurableMemoryStore};
 
     type Store = Arc<dyn RecordStore>;
 

@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex};
 use leasehold_protocol::Height;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::store::ByteMap;
+use super::set_index::SetIndex;
+use crate::store::entry::PageHint;
+use crate::store::{ByteMap, Entry};
 
 /// With 4 bits of one word per key, about 0.5% of the absent keys match, or 2% if keys are adjacent.
 const FILTER_KEYS_PER_WORD: usize = 4;
@@ -29,6 +31,32 @@ pub struct ChangeSet {
 impl ChangeSet {
     pub fn count_keys(&self) -> usize {
         self.values.len() + self.deletions.len()
+    }
+
+    /// Returns `None` if the set lacks `key`, and `Some(None)` if it deletes it.
+    #[inline]
+    pub fn find_change(&self, hint: &mut PageHint, key: &[u8]) -> Option<Option<Entry>> {
+        if self.deletions.len() > 0 && self.deletions.get_value(key).is_some() {
+            return Some(None);
+        }
+        (self.values.len() > 0)
+            .then(|| hint.find_entry(key, || self.values.get_page(key)))?
+            .map(Some)
+    }
+
+    pub fn insert_changes<'a>(
+        &mut self,
+        changes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) {
+        let Self { values, deletions } = self;
+        let changes = changes.map(|(key, value)| (key, value.map(|value| ([], value))));
+        values.replace_values(changes, |key, _, is_deletion| {
+            if is_deletion {
+                deletions.insert(key, &[]);
+            } else if deletions.len() > 0 && deletions.get_value(key).is_some() {
+                deletions.remove(key);
+            }
+        });
     }
 
     /// Returns the hashes of the keys and of their filtered prefixes.
@@ -137,6 +165,7 @@ impl FilterGroup {
 pub struct SealedSet {
     pub height: Height,
     pub changes: ChangeSet,
+    pub index: SetIndex,
     pub byte_count: u64,
     pub filter: KeyFilter,
     pub group: Arc<FilterGroup>,
@@ -148,9 +177,7 @@ impl SealedSet {
         let group =
             previous.map(|set| &set.group).filter(|group| group.try_insert_keys(height, &keys));
         let group = group.cloned().unwrap_or_else(|| FilterGroup::new(height, &keys).into());
-        let maps = [&changes.values, &changes.deletions];
-        let pages = maps.into_iter().flat_map(|map| map.iterate_pages_from(&[]));
-        let byte_count = pages.map(|page| page.count_bytes() as u64).sum();
-        Self { height, changes, byte_count, filter: KeyFilter::new(&keys, keys.len()), group }
+        let (index, filter) = (SetIndex::new(&changes), KeyFilter::new(&keys, keys.len()));
+        Self { height, changes, byte_count: index.count_page_bytes(), index, filter, group }
     }
 }

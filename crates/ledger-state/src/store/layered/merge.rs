@@ -28,7 +28,7 @@ struct Registry {
 /// The contents of a map after one block.
 pub struct Version {
     stack: ArcSwap<Stack>,
-    /// Of the newest set. The set itself must not outlive its merge in a retained version.
+    /// Of the newest set, above a base in memory. The set itself must not outlive its merge in a retained version.
     pub changed_keys: KeySample,
     registry: Arc<Registry>,
 }
@@ -52,7 +52,8 @@ impl Version {
     }
 
     pub fn create_successor(&self, height: Height, changes: ChangeSet) -> Arc<Self> {
-        let changed_keys = KeySample::new(&changes);
+        let is_durable = self.load_stack().base.is_durable();
+        let changed_keys = if is_durable { KeySample::default() } else { KeySample::new(&changes) };
         let set = SealedSet::new(height, changes, self.load_stack().sets.first().map(Arc::as_ref));
         let (set, mut versions) = (Arc::new(set), lock_mutex(&self.registry.versions));
         let stack = self.stack.load();

@@ -5,14 +5,18 @@
 
 mod cache;
 mod change_set;
+mod empty_ranges;
 mod key_sample;
 mod merge;
+mod open_changes;
 mod record_store;
 mod scan;
+mod set_index;
 mod stack;
 #[cfg(test)]
 mod tests;
 mod unmerged;
+mod write_buffer;
 
 use std::io;
 use std::sync::Arc;
@@ -22,14 +26,15 @@ use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 
 use self::cache::CachedStore;
 pub use self::cache::{LOCK_TAG, count_uncached_reads};
-use self::change_set::{ChangeSet, KeyHash, iterate_filtered_prefixes};
+use self::change_set::{KeyHash, iterate_filtered_prefixes};
 use self::merge::Version;
+use self::open_changes::OpenChanges;
 use self::record_store::expect_read;
 pub use self::record_store::{
-    DurableMemoryStore, RangePart, RecordStore, StoreChange, read_range_pages,
+    DurableMemoryStore, MAX_RANGE_DELETIONS, RangePart, RecordStore, StoreChange, read_range_pages,
 };
 use self::scan::{Changes, MAX_READ_PAGES, compute_next_key, compute_prefix_end};
-use self::stack::{Stack, StackCursor, find_change};
+use self::stack::{Stack, StackCursor};
 pub use self::unmerged::UnmergedChanges;
 use super::entry::PageHint;
 use super::{ByteMap, Digest, Entry, Page, SharedPage};
@@ -42,17 +47,16 @@ const CHANGE_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Clone)]
 pub struct LayeredMap {
-    open_changes: ChangeSet,
+    open_changes: OpenChanges,
     sealed: Arc<Version>,
-    /// Both cover the entries of `sealed` whose keys are not in `open_changes`.
-    sealed_digest: Digest,
-    sealed_count: usize,
+    digest: Digest,
+    entry_count: usize,
     copied_bytes: u64,
     sealed_bytes: u64,
 }
 
 pub struct LayeredCursor<'a> {
-    open_changes: &'a ChangeSet,
+    open_changes: &'a OpenChanges,
     open_hint: PageHint,
     sealed: StackCursor,
 }
@@ -64,7 +68,7 @@ impl LayeredCursor<'_> {
     }
 
     pub fn find_entry(&mut self, key: &[u8]) -> Option<Entry> {
-        find_change(self.open_changes, &mut self.open_hint, key)
+        (self.open_changes.find_change(&mut self.open_hint, key))
             .unwrap_or_else(|| self.sealed.find_entry(key))
     }
 }
@@ -87,22 +91,22 @@ impl LayeredMap {
     pub fn new(base: Arc<dyn RecordStore>, digest: Digest, entry_count: usize) -> Self {
         let base = if base.is_durable() { Arc::new(CachedStore::new(base)) } else { base };
         Self {
-            open_changes: ChangeSet::default(),
+            open_changes: OpenChanges::default(),
             sealed: Version::create_root(base),
-            sealed_digest: digest,
-            sealed_count: entry_count,
+            digest,
+            entry_count,
             copied_bytes: 0,
             sealed_bytes: 0,
         }
     }
 
     pub fn len(&self) -> usize {
-        self.sealed_count + self.open_changes.values.len()
+        self.entry_count
     }
 
     /// Equals that of a [`ByteMap`] with the same entries.
     pub fn get_digest(&self) -> Digest {
-        self.sealed_digest.wrapping_add(self.open_changes.values.get_digest())
+        self.digest
     }
 
     /// Returns a running total of the memory that changes have made earlier versions retain.
@@ -147,8 +151,8 @@ impl LayeredMap {
         if keys.is_empty() { 0 } else { stack.base.prefetch_keys(&keys) }
     }
 
-    /// Yields the entries whose key has `prefix` and is at least `start`. Between them are the keys
-    /// of unmerged deletions, which differ between nodes, so that the caller can bound its work.
+    /// Yields the entries whose key has `prefix` and is at least `start`. Between them are keys
+    /// of deletions, which differ between nodes, so that the caller can bound its work.
     /// An empty `prefix` yields only the keys that can be UTF-8.
     pub fn iterate_prefix(
         &self,
@@ -190,39 +194,42 @@ impl LayeredMap {
         mut visit_replaced: impl FnMut(&[u8], &[u8]),
     ) {
         let mut sealed = StackCursor::new(self.sealed.load_stack());
-        let ChangeSet { values, deletions } = &mut self.open_changes;
-        values.replace_values(changes, |key, old_value, is_deletion| {
-            let was_deleted = deletions.len() > 0 && deletions.get_value(key).is_some();
-            match (was_deleted, is_deletion) {
-                (false, true) => deletions.insert(key, &[]),
-                (true, false) => deletions.remove(key),
-                _ => {}
+        for (key, value) in changes {
+            let open_change = self.open_changes.find_change(&mut PageHint::default(), key);
+            let is_first_change = open_change.is_none();
+            let old_entry = open_change.unwrap_or_else(|| sealed.find_entry(key));
+            if is_first_change {
+                let retained_bytes = match &old_entry {
+                    Some(entry) => entry.get_value().len(),
+                    // The merge copies the neighboring entry, which can be larger than a page.
+                    None => sealed.count_page_bytes(key).saturating_sub(Page::MAX_SHARED_BYTES),
+                };
+                self.copied_bytes += (key.len() + retained_bytes + CHANGE_OVERHEAD_BYTES) as u64;
             }
-            if let Some(old_value) = old_value {
-                return visit_replaced(key, old_value);
-            } else if was_deleted {
-                return;
+            // The entry is dropped here, or else the change would copy its page.
+            if let Some(entry) = old_entry {
+                visit_replaced(key, entry.get_value());
+                self.digest =
+                    self.digest.wrapping_sub(entry.page.compute_entry_digest(entry.index));
+                self.entry_count -= 1;
             }
-            let retained_bytes = match sealed.find_entry(key) {
-                Some(entry) => {
-                    visit_replaced(key, entry.get_value());
-                    let digest = entry.page.compute_entry_digest(entry.index);
-                    self.sealed_digest = self.sealed_digest.wrapping_sub(digest);
-                    self.sealed_count -= 1;
-                    entry.get_value().len()
-                }
-                // The merge copies the neighboring entry, which can be larger than a page.
-                None => sealed.count_page_bytes(key).saturating_sub(Page::MAX_SHARED_BYTES),
-            };
-            self.copied_bytes += (key.len() + retained_bytes + CHANGE_OVERHEAD_BYTES) as u64;
-        });
+            let parts = value.as_ref().map(|(header, body)| [header.as_ref(), body]);
+            let digest =
+                self.open_changes.insert_change(key, parts.as_ref().map(|parts| &parts[..]));
+            self.digest = self.digest.wrapping_add(digest);
+            self.entry_count += usize::from(value.is_some());
+        }
+    }
+
+    /// Precedes a scan of records in an open block, which is otherwise as slow as the block is large.
+    pub fn prepare_scan(&mut self) {
+        self.open_changes.order_changes();
     }
 
     /// Ends block `height`, whose changes become an immutable set.
     pub fn seal_changes(&mut self, height: Height) {
-        if self.open_changes.count_keys() > 0 {
-            (self.sealed_digest, self.sealed_count) = (self.get_digest(), self.len());
-            let changes = std::mem::take(&mut self.open_changes);
+        if !self.open_changes.is_empty() {
+            let changes = std::mem::take(&mut self.open_changes).into_change_set();
             self.sealed = self.sealed.create_successor(height, changes);
             self.sealed_bytes +=
                 self.sealed.load_stack().sets.first().map_or(0, |set| set.byte_count);
@@ -268,9 +275,10 @@ impl LayeredMap {
 
     /// May omit the changes of keys without `prefix`.
     fn scan_changes(&self, stack: &Stack, prefix: &[u8], start: &[u8]) -> Changes {
-        let mut sets = vec![&self.open_changes];
+        let open_sets = self.open_changes.list_sets(start);
+        let mut sets = Vec::from_iter(&open_sets);
         match iterate_filtered_prefixes(prefix).last().map(KeyHash::new) {
-            Some(hash) => sets.extend(stack.iterate_candidates(hash).map(|(_, changes)| changes)),
+            Some(hash) => sets.extend(stack.iterate_candidates(hash).map(|(_, set)| &set.changes)),
             None => sets.extend(stack.sets.iter().map(|set| &set.changes)),
         }
         Changes::new(sets.into_iter(), start)

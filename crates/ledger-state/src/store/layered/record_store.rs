@@ -5,26 +5,40 @@ use std::sync::Arc;
 
 use leasehold_protocol::Height;
 
+use super::scan::compute_next_key;
 use crate::store::{ByteMap, Entry, Page, SharedPage};
 
 /// The lookups whose cache misses overlap.
 const PREFETCH_KEYS: usize = 64;
+/// A leader takes one long read for a stalled disk. Each deletion can hide a block of its own.
+pub const MAX_RANGE_DELETIONS: usize = 256;
 
 /// A new value of a key, or its deletion.
 #[derive(Clone)]
 pub struct StoreChange {
     pub(super) entry: Entry,
-    pub(super) is_deletion: bool,
+    /// 0 for a value. In a scan, a store's deletion also stands for those that precede it.
+    pub(super) deletion_count: usize,
 }
 
 impl StoreChange {
     pub fn new(key: &[u8], value: Option<&[u8]>) -> Self {
         let page = Page::from_entry(key, value.unwrap_or_default()).into();
-        Self { entry: Entry { page, index: 0 }, is_deletion: value.is_none() }
+        Self { entry: Entry { page, index: 0 }, deletion_count: value.is_none().into() }
+    }
+
+    /// Yields the entries of `page`, without copying them.
+    pub fn iterate_page(page: SharedPage) -> impl Iterator<Item = Self> {
+        (0..page.len()).map(move |index| Entry { page: page.clone(), index }.into())
+    }
+
+    /// Returns the number of keys that a scan has passed over for this one, itself included.
+    pub fn count_scanned_keys(&self) -> usize {
+        self.deletion_count.max(1)
     }
 
     pub(crate) fn to_entry(&self) -> Option<&Entry> {
-        (!self.is_deletion).then_some(&self.entry)
+        (self.deletion_count == 0).then_some(&self.entry)
     }
 
     #[inline]
@@ -37,12 +51,25 @@ impl StoreChange {
     }
 }
 
+impl From<Entry> for StoreChange {
+    fn from(entry: Entry) -> Self {
+        Self { entry, deletion_count: 0 }
+    }
+}
+
 /// The result of one `read_range`.
 #[derive(Default)]
 pub struct RangePart {
     pub pages: Vec<SharedPage>,
-    /// Is set if the read has stopped among deletions. Even without `pages`, entries may follow.
-    pub next_start: Option<Vec<u8>>,
+    /// Is set if the read has stopped at its `MAX_RANGE_DELETIONS`th deletion, which follows `pages`.
+    /// Even without `pages`, entries may follow.
+    pub last_deleted_key: Option<Vec<u8>>,
+}
+
+impl From<Vec<SharedPage>> for RangePart {
+    fn from(pages: Vec<SharedPage>) -> Self {
+        Self { pages, last_deleted_key: None }
+    }
 }
 
 /// Repeats `read_range` until it has found a page or the end of the range.
@@ -53,8 +80,8 @@ pub fn read_range_pages(
     max_count: usize,
 ) -> io::Result<Vec<SharedPage>> {
     let mut part = store.read_range(start, end, max_count)?;
-    while let Some(start) = part.next_start.filter(|_| part.pages.is_empty()) {
-        part = store.read_range(&start, end, max_count)?;
+    while let Some(key) = part.last_deleted_key.filter(|_| part.pages.is_empty()) {
+        part = store.read_range(&compute_next_key(&key), end, max_count)?;
     }
     Ok(part.pages)
 }
@@ -71,7 +98,7 @@ pub trait RecordStore: Send + Sync {
     /// As `read_pages`, but it may omit the keys from `end` on. A store that keeps its deletions
     /// must, because millions of them can follow `end`. It also stops within a long run of them.
     fn read_range(&self, start: &[u8], _end: &[u8], max_count: usize) -> io::Result<RangePart> {
-        Ok(RangePart { pages: self.read_pages(start, max_count)?, next_start: None })
+        self.read_pages(start, max_count).map(RangePart::from)
     }
 
     /// Returns the `find_page` of each key. A store on disk may read them concurrently.
@@ -79,11 +106,14 @@ pub trait RecordStore: Send + Sync {
         keys.iter().map(|key| self.find_page(key)).collect()
     }
 
-    /// Makes the lookups of `keys` that follow cheaper, and returns the number of entries that it
-    /// has read from a disk. It affects no result.
+    /// Brings `keys` into memory, and returns the number of entries that it has read from a disk.
     fn prefetch_keys(&self, _keys: &[&[u8]]) -> usize {
         0
     }
+
+    /// Brings what the lookups of `keys` read from memory into the processor's cache, with misses
+    /// that overlap.
+    fn warm_keys(&self, _keys: &[&[u8]]) {}
 
     /// Whether `find_page` would not read from a disk.
     fn is_in_memory(&self, _key: &[u8]) -> bool {
@@ -118,9 +148,8 @@ impl RecordStore for ByteMap {
         Ok(pages.skip_while(|page| page.get_last_key() < start).take(max_count).collect())
     }
 
-    fn prefetch_keys(&self, keys: &[&[u8]]) -> usize {
+    fn warm_keys(&self, keys: &[&[u8]]) {
         keys.chunks(PREFETCH_KEYS).for_each(|keys| self.get_root().prefetch_leaves(keys));
-        0
     }
 
     fn write_batch(

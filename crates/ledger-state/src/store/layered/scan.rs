@@ -6,11 +6,14 @@ use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use super::change_set::ChangeSet;
-use super::record_store::{RecordStore, StoreChange, expect_read, read_range_pages};
+use super::record_store::{MAX_RANGE_DELETIONS, RangePart, RecordStore, StoreChange, expect_read};
 use crate::store::{ByteMap, Entry, Page, SharedPage};
 
 /// A scan reads one page first, since most are short, and then twice as many each time up to this.
 pub const MAX_READ_PAGES: usize = 256;
+
+/// No UTF-8 has this byte or a greater one.
+pub const TEXT_END: u8 = 0xf8;
 
 /// Returns the least key that is greater than `key`.
 pub fn compute_next_key(key: &[u8]) -> Vec<u8> {
@@ -21,7 +24,7 @@ pub fn compute_next_key(key: &[u8]) -> Vec<u8> {
 pub fn compute_prefix_end(prefix: &[u8]) -> Arc<[u8]> {
     match prefix.iter().rposition(|&byte| byte < u8::MAX) {
         Some(index) => [&prefix[..index], &[prefix[index] + 1]].concat().into(),
-        None => [0xf8].into(),
+        None => [TEXT_END].into(),
     }
 }
 
@@ -30,9 +33,15 @@ struct Scan {
     store: Arc<dyn RecordStore>,
     /// The scan may omit the keys from here on.
     end: Option<Arc<[u8]>>,
-    entry: Entry,
+    change: StoreChange,
     later_pages: std::vec::IntoIter<SharedPage>,
+    /// Follows `later_pages`.
+    last_deleted_key: Option<Vec<u8>>,
     read_page_count: usize,
+}
+
+fn create_deletion_run(last_key: &[u8]) -> StoreChange {
+    StoreChange { deletion_count: MAX_RANGE_DELETIONS, ..StoreChange::new(last_key, None) }
 }
 
 impl Scan {
@@ -43,27 +52,37 @@ impl Scan {
         end: Option<Arc<[u8]>>,
         read_page_count: usize,
     ) -> Option<Self> {
-        let pages = match &end {
-            Some(end) => read_range_pages(&*store, start, end, read_page_count),
-            None => store.read_pages(start, read_page_count),
+        let RangePart { pages, mut last_deleted_key } = expect_read(match &end {
+            Some(end) => store.read_range(start, end, read_page_count),
+            None => store.read_pages(start, read_page_count).map(RangePart::from),
+        });
+        let mut later_pages = pages.into_iter();
+        let change = match later_pages.next() {
+            Some(page) => {
+                let (Ok(index) | Err(index)) = page.find_key(start);
+                Entry { page, index }.into()
+            }
+            None => create_deletion_run(&last_deleted_key.take()?),
         };
-        let mut later_pages = expect_read(pages).into_iter();
-        let page = later_pages.next()?;
-        let (Ok(index) | Err(index)) = page.find_key(start);
-        Some(Self { store, end, entry: Entry { page, index }, later_pages, read_page_count })
+        Some(Self { store, end, change, later_pages, last_deleted_key, read_page_count })
     }
 
     /// Returns false at the end, after which the position is invalid.
     fn advance(&mut self) -> bool {
-        self.entry.index += 1;
-        if self.entry.index < self.entry.page.len() {
+        let entry = &mut self.change.entry;
+        entry.index += 1;
+        if entry.index < entry.page.len() {
             return true;
         }
         if let Some(page) = self.later_pages.next() {
-            self.entry = Entry { page, index: 0 };
+            *entry = Entry { page, index: 0 };
             return true;
         }
-        let start = compute_next_key(self.entry.page.get_last_key());
+        if let Some(key) = self.last_deleted_key.take() {
+            self.change = create_deletion_run(&key);
+            return true;
+        }
+        let start = compute_next_key(entry.page.get_last_key());
         let page_count = (2 * self.read_page_count).min(MAX_READ_PAGES);
         Self::start(self.store.clone(), &start, self.end.take(), page_count)
             .map(|scan| *self = scan)
@@ -81,7 +100,7 @@ struct ChangeScan {
 
 impl Ord for ChangeScan {
     fn cmp(&self, other: &Self) -> Ordering {
-        (other.scan.entry.get_key(), other.age).cmp(&(self.scan.entry.get_key(), self.age))
+        (other.scan.change.get_key(), other.age).cmp(&(self.scan.change.get_key(), self.age))
     }
 }
 
@@ -117,22 +136,7 @@ impl Changes {
 
     #[inline]
     fn peek_key(&self) -> Option<&[u8]> {
-        self.0.peek().map(|first| first.scan.entry.get_key())
-    }
-
-    /// Returns what comes next in the union with a base whose next entry is `base`, and whether that
-    /// entry is consumed.
-    #[inline]
-    fn merge_next(&mut self, base: Option<&Entry>) -> Option<(StoreChange, bool)> {
-        let order = match (self.peek_key(), base) {
-            (Some(key), Some(base)) => key.cmp(base.get_key()),
-            (None, Some(_)) => Ordering::Greater,
-            (_, None) => Ordering::Less,
-        };
-        if order.is_gt() {
-            return Some((StoreChange { entry: base?.clone(), is_deletion: false }, true));
-        }
-        Some((self.next()?, order.is_eq()))
+        self.0.peek().map(|first| first.scan.change.get_key())
     }
 
     /// Yields these changes, and the other entries of `base` from `start` on, where they begin too.
@@ -143,11 +147,14 @@ impl Changes {
         start: &[u8],
         end: Arc<[u8]>,
     ) -> impl Iterator<Item = StoreChange> + use<> {
-        let mut base = Scan::start(base, start, Some(end), 1);
+        let (mut base, mut is_consumed) = (Scan::start(base, start, Some(end), 1), false);
         std::iter::from_fn(move || {
-            let (change, is_consumed) = self.merge_next(base.as_ref().map(|scan| &scan.entry))?;
-            base.take_if(|scan| is_consumed && !scan.advance());
-            Some(change)
+            // A scan advances only on demand, because that can read from a disk.
+            base.take_if(|scan| std::mem::take(&mut is_consumed) && !scan.advance());
+            let Some(Scan { change, .. }) = &base else { return self.next() };
+            let order = self.peek_key().map_or(Ordering::Greater, |key| key.cmp(change.get_key()));
+            is_consumed = order.is_ge();
+            if order.is_gt() { Some(change.clone()) } else { self.next() }
         })
     }
 
@@ -155,29 +162,34 @@ impl Changes {
     /// `read_pages`, with these changes. Without `pages` there is no end. Unchanged pages are shared.
     pub fn apply_to_pages(mut self, pages: &[SharedPage], start: &[u8]) -> Vec<SharedPage> {
         let (mut output, mut open_page) = (Vec::new(), Page::default());
-        let push_entry = |output: &mut Vec<_>, open_page: &mut Page, change: StoreChange| {
-            while let Some(value) = change.get_value()
-                && !open_page.try_push(change.get_key(), &[value])
+        let push_entry = |output: &mut Vec<_>, open_page: &mut Page, key: &_, value: Option<&_>| {
+            while let Some(value) = value
+                && !open_page.try_push(key, &[value])
             {
                 output.push(std::mem::take(open_page).into());
             }
         };
         for page in pages {
-            let (Ok(index) | Err(index)) = page.find_key(start);
-            if index == 0 && self.peek_key().is_none_or(|key| page.get_last_key() < key) {
+            let (Ok(first_index) | Err(first_index)) = page.find_key(start);
+            if first_index == 0 && self.peek_key().is_none_or(|key| page.get_last_key() < key) {
                 output.extend([std::mem::take(&mut open_page).into(), page.clone()]);
                 continue;
             }
-            let mut base = Entry { page: page.clone(), index };
-            while base.index < page.len()
-                && let Some((change, is_consumed)) = self.merge_next(Some(&base))
-            {
-                base.index += usize::from(is_consumed);
-                push_entry(&mut output, &mut open_page, change);
+            for (key, value) in (first_index..page.len()).map(|index| page.get_entry(index)) {
+                let mut value = Some(value);
+                while self.peek_key().is_some_and(|changed_key| changed_key <= key)
+                    && let Some(change) = self.next()
+                {
+                    value.take_if(|_| change.get_key() == key);
+                    push_entry(&mut output, &mut open_page, change.get_key(), change.get_value());
+                }
+                push_entry(&mut output, &mut open_page, key, value);
             }
         }
-        if pages.is_empty() {
-            self.for_each(|change| push_entry(&mut output, &mut open_page, change));
+        while pages.is_empty()
+            && let Some(change) = self.next()
+        {
+            push_entry(&mut output, &mut open_page, change.get_key(), change.get_value());
         }
         output.push(open_page.into());
         output.retain(|page: &SharedPage| !page.is_empty());
@@ -191,9 +203,9 @@ impl Iterator for Changes {
     fn next(&mut self) -> Option<StoreChange> {
         let first = self.0.peek()?;
         let change =
-            StoreChange { entry: first.scan.entry.clone(), is_deletion: first.is_deletion };
+            StoreChange { deletion_count: first.is_deletion.into(), ..first.scan.change.clone() };
         while let Some(mut first) = self.0.peek_mut()
-            && first.scan.entry.get_key() == change.get_key()
+            && first.scan.change.get_key() == change.get_key()
         {
             if !first.scan.advance() {
                 PeekMut::pop(first);

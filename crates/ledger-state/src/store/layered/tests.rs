@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
@@ -16,9 +16,11 @@ fn format_key(index: u16) -> Vec<u8> {
         .into_bytes()
 }
 
-/// A store with the least that the trait promises: short pages, and batches that can fail.
+/// A store with the least that the trait promises: short pages, range reads that stop at each
+/// deletion, and batches that can fail.
 struct FaultyStore {
     map: ByteMap,
+    deleted_keys: BTreeSet<Vec<u8>>,
     is_durable: bool,
     is_full: Arc<AtomicBool>,
 }
@@ -27,6 +29,12 @@ fn create_page<'a>(entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Share
     let mut page = Page::default();
     entries.for_each(|(key, value)| assert!(page.try_push(key, &[value])));
     page.into()
+}
+
+impl FaultyStore {
+    fn new(map: ByteMap, is_durable: bool, is_full: Arc<AtomicBool>) -> Self {
+        Self { map, deleted_keys: BTreeSet::new(), is_durable, is_full }
+    }
 }
 
 impl RecordStore for FaultyStore {
@@ -39,6 +47,16 @@ impl RecordStore for FaultyStore {
         Ok(entries.map(|entry| create_page([entry].into_iter())).collect())
     }
 
+    fn read_range(&self, start: &[u8], end: &[u8], max_count: usize) -> io::Result<RangePart> {
+        let mut pages = self.read_pages(start, max_count)?;
+        let is_reached = |key: &&Vec<u8>| {
+            key[..] < *end && pages.last().is_none_or(|page| key[..] < *page.get_key(0))
+        };
+        let deleted_key = self.deleted_keys.range(start.to_vec()..).next().filter(is_reached);
+        pages.retain(|page| deleted_key.is_none_or(|key| page.get_key(0) < &key[..]));
+        Ok(RangePart { pages, last_deleted_key: deleted_key.cloned() })
+    }
+
     fn write_batch(
         &self,
         _: Height,
@@ -49,10 +67,15 @@ impl RecordStore for FaultyStore {
         }
         let (mut map, changes) = (self.map.clone(), Vec::from_iter(changes));
         assert!(changes.is_sorted_by(|left, right| left.get_key() < right.get_key()));
+        let mut deleted_keys = self.deleted_keys.clone();
         for change in changes {
+            match change.get_value() {
+                Some(_) => deleted_keys.remove(change.get_key()),
+                None => deleted_keys.insert(change.get_key().to_vec()),
+            };
             map.set_values([(change.get_key(), change.get_value().map(|value| ([], value)))]);
         }
-        Ok(Arc::new(Self { map, is_durable: self.is_durable, is_full: self.is_full.clone() }))
+        Ok(Arc::new(Self { deleted_keys, ..Self::new(map, self.is_durable, self.is_full.clone()) }))
     }
 
     fn is_durable(&self) -> bool {
@@ -150,6 +173,7 @@ fn to_byte_map(model: &Model) -> ByteMap {
 enum Step {
     SetValues(Vec<(u16, Option<usize>)>),
     DeleteRange(u16, u16),
+    PrepareScan,
     FinishBlock(u64),
     Retain,
     /// Continues from a retained version, as a new leader does.
@@ -169,6 +193,7 @@ fn draw_step() -> impl Strategy<Value = Step> {
         8 => prop::collection::vec(change, 0..40).prop_map(Step::SetValues),
         1 => (0..KEY_COUNT, 0..KEY_COUNT).prop_map(|(start, end)| Step::DeleteRange(start, end)),
         8 => prop_oneof![9 => Just(1), 1 => 1..60_u64].prop_map(Step::FinishBlock),
+        2 => Just(Step::PrepareScan),
         3 => Just(Step::Retain),
         1 => any::<prop::sample::Index>().prop_map(Step::Fork),
         2 => (any::<prop::sample::Index>(), 0..4_u64, prop::bool::weighted(0.2))
@@ -188,7 +213,7 @@ proptest! {
         let full_flag = Arc::new(AtomicBool::new(false));
         let mut head = Branch::new(|map| match durability {
             None => Arc::new(map),
-            Some(is_durable) => Arc::new(FaultyStore { map, is_durable, is_full: full_flag.clone() }),
+            Some(is_durable) => Arc::new(FaultyStore::new(map, is_durable, full_flag.clone())),
         });
         let mut retained = vec![head.clone()];
         for (step, start_index) in steps {
@@ -197,6 +222,7 @@ proptest! {
                 Step::DeleteRange(start, end) => {
                     head.set_values(&Vec::from_iter((start..end).map(|index| (index, None))));
                 }
+                Step::PrepareScan => head.map.prepare_scan(),
                 Step::FinishBlock(block_count) => head.finish_block(block_count),
                 Step::Retain => retained.push(head.clone()),
                 Step::Fork(index) => {
@@ -244,13 +270,31 @@ fn a_merge_frees_the_sets_and_the_base_of_all_later_versions() {
 fn a_block_merges_overdue_sets_only_into_a_store_in_memory() {
     for (is_durable, expected_count) in [(false, MAX_UNMERGED_BLOCKS as usize), (true, 100)] {
         let mut head =
-            Branch::new(|map| Arc::new(FaultyStore { map, is_durable, is_full: Arc::default() }));
+            Branch::new(|map| Arc::new(FaultyStore::new(map, is_durable, Arc::default())));
         for index in 0..100 {
             head.set_values(&[(index, Some(8))]);
             head.finish_block(1);
         }
         assert_eq!(head.count_sets(), expected_count);
     }
+}
+
+#[test]
+fn only_the_first_scan_passes_over_a_run_of_deletions_until_a_value_splits_it() {
+    let mut head = Branch::new(|map| Arc::new(FaultyStore::new(map, true, Arc::default())));
+    let mut merge_values = |changes: &[(u16, Option<usize>)]| {
+        head.set_values(changes);
+        head.finish_block(1);
+        head.map.merge_changes(head.height).unwrap();
+        let deletion_counts = [(); 2].map(|()| {
+            head.map.iterate_prefix(&[], &[]).filter(|change| change.get_value().is_none()).count()
+        });
+        head.assert_contents(0);
+        deletion_counts
+    };
+    assert_eq!(merge_values(&Vec::from_iter((0..500).map(|index| (index, None)))), [500, 0]);
+    assert_eq!(merge_values(&[(550, Some(8))]), [0, 0]);
+    assert_eq!(merge_values(&[(400, Some(8))]), [99, 0]);
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl LayeredMap {
         let iterate_pages = |is_deletion| {
             let changes = self.scan_changes(&stack, &[], &[]);
             let mut changes =
-                changes.filter(move |change| change.is_deletion == is_deletion).peekable();
+                changes.filter(move |change| change.to_entry().is_none() == is_deletion).peekable();
             std::iter::from_fn(move || {
                 let mut page = Page::default();
                 while let Some(change) = changes.peek()
