@@ -118,10 +118,14 @@ impl Log {
     }
 
     /// Drops entries before the restart point as far as `retention` allows. Returns the last one.
+    ///
+    /// Only archives need the first entry. Without it a node with an empty log fetches a state,
+    /// instead of loading the genesis, which can be as large, and then replaying the whole log.
     pub(crate) fn compact(&mut self, retention: Retention) -> Option<LogIndex> {
         let old_base = self.base;
         while self.base.index < self.restart_point.position.index
-            && self.count_all_bytes() > retention.retained_bytes
+            && (self.count_all_bytes() > retention.retained_bytes
+                || (self.base.index == 0 && retention.max_unarchived_bytes == 0))
             && (self.base.index < retention.archived_index
                 || self.count_all_bytes() > retention.max_unarchived_bytes)
             && let Some(slot) = self.slots.pop_front()

@@ -36,6 +36,12 @@ impl CopyQuotas {
         // A set waits for the next snapshot, and then for that to become the restart point.
         (self.transaction_bytes * RETAINED_BLOCKS).max(2 * self.min_bytes * RETAINED_BLOCKS)
     }
+
+    /// Returns the size of the change sets at which a node executes no block during a merge. Only the
+    /// leader's own store defers transactions, so a follower with a slower one falls behind instead.
+    pub fn get_max_executed_bytes(self) -> u64 {
+        2 * self.get_max_unmerged_bytes()
+    }
 }
 
 impl State {

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -28,20 +28,53 @@ pub(crate) struct LoadedState {
     pub position: LogPosition,
     pub state: State,
     pub store: StoreDirectory,
-    /// Whether the restart point names the store.
-    pub is_from_rows: bool,
+    pub origin: StateOrigin,
 }
 
-/// Also returns the hash of the chain's first state, if it is known. Without
-/// `quarantines_snapshot`, an unusable snapshot is an error.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StateOrigin {
+    /// The restart point, which names the store.
+    Rows,
+    /// The genesis, or the snapshot of an earlier release.
+    Copy,
+    /// The genesis without its records, which must not be read: see [`DeferredGenesis`].
+    HashOnly,
+}
+
+/// A node that joins a running chain with an empty disk nearly always fetches a peer's state. So it
+/// creates the store of a large genesis only if the leader sends the log from its first entry.
+pub(crate) struct DeferredGenesis {
+    pub directory: PathBuf,
+    pub genesis: GenesisFile,
+    pub store: StoreDirectory,
+}
+
+impl DeferredGenesis {
+    pub fn load_state(self) -> Result<(State, StoreDirectory)> {
+        tracing::info!("loading the genesis, because the log begins with its first entry");
+        Ok((create_genesis_store(&self.directory, &self.genesis, &self.store)?, self.store))
+    }
+}
+
+/// Why a state is loaded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LoadPurpose {
+    /// An unusable snapshot is an error, and is not quarantined.
+    Offline,
+    Start,
+    /// The same, and the peers probably have a restart point.
+    Join,
+}
+
+/// Also returns the hash of the chain's first state, if it is known.
 pub(crate) fn load_checked_state(
     config: &LedgerConfig,
     genesis: &GenesisFile,
     storage: &mut Storage,
     snapshot: Option<SnapshotReader>,
-    quarantines_snapshot: bool,
+    purpose: LoadPurpose,
 ) -> Result<(LoadedState, Option<StateHash>)> {
-    let directory = &config.data_dir;
+    let (directory, quarantines_snapshot) = (&config.data_dir, purpose != LoadPurpose::Offline);
     // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
     let mut first_state_hash =
         read_first_state_hash(config, genesis)?.filter(|_| !storage.is_empty());
@@ -72,9 +105,9 @@ pub(crate) fn load_checked_state(
     let loaded = match loaded {
         Some(loaded) => loaded,
         None => {
-            let (state, store, hash) = load_first_state(directory, genesis, storage)?;
+            let (loaded, hash) = load_first_state(directory, genesis, storage, purpose)?;
             first_state_hash = Some(check_first_state(config, first_state_hash, hash)?);
-            LoadedState { position: LogPosition::default(), state, store, is_from_rows: false }
+            loaded
         }
     };
     let (state, duration) = (&loaded.state, start_time.elapsed());
@@ -123,7 +156,8 @@ fn load_snapshot(
     // A file with a corrupt end is set aside too.
     io::copy(&mut snapshot, &mut io::sink())?;
     remove_stores(storage, Some(store.get_path()))?;
-    Ok(LoadedState { position, state, store, is_from_rows })
+    let origin = if is_from_rows { StateOrigin::Rows } else { StateOrigin::Copy };
+    Ok(LoadedState { position, state, store, origin })
 }
 
 /// Also returns the state's recorded hash.
@@ -131,21 +165,37 @@ fn load_first_state(
     directory: &Path,
     genesis: &GenesisFile,
     storage: &Storage,
-) -> Result<(State, StoreDirectory, StateHash)> {
+    purpose: LoadPurpose,
+) -> Result<(LoadedState, StateHash)> {
     let saved =
         storage.list_store_paths()?.iter().find_map(|path| find_saved_genesis(genesis, path));
     remove_stores(storage, saved.as_ref().map(|(_, store, _)| store.get_path()))?;
-    if let Some(saved) = saved {
-        return Ok(saved);
+    let position = LogPosition::default();
+    if let Some((state, store, hash)) = saved {
+        return Ok((LoadedState { position, state, store, origin: StateOrigin::Copy }, hash));
     }
+    let has_records = genesis.import.is_some() || genesis.backup.is_some();
     let store = name_new_store(directory);
+    let (state, origin) = if has_records && purpose == LoadPurpose::Join && storage.is_empty() {
+        (load_genesis(directory, genesis, &mut discard_pages)?, StateOrigin::HashOnly)
+    } else {
+        (create_genesis_store(directory, genesis, &store)?, StateOrigin::Copy)
+    };
+    let hash = state.get_recorded_hash();
+    Ok((LoadedState { position, state, store, origin }, hash))
+}
+
+fn create_genesis_store(
+    directory: &Path,
+    genesis: &GenesisFile,
+    store: &StoreDirectory,
+) -> Result<State> {
     let state = load_genesis(directory, genesis, &mut |pages| {
         store.create_store(pages).map(monitor_reads)
     })?;
-    save_genesis(genesis, &state, &store)
+    save_genesis(genesis, &state, store)
         .with_context(|| format!("cannot write to {}", store.get_path().display()))?;
-    let hash = state.get_recorded_hash();
-    Ok((state, store, hash))
+    Ok(state)
 }
 
 /// The others are of a genesis, of an unfinished transfer, or replaced.

@@ -24,7 +24,7 @@ use crate::http::start_http_server;
 use crate::last_principals::record_principals;
 use crate::liveness_file::read_record;
 use crate::liveness_thread::start_liveness_thread;
-use crate::loading::{LoadedState, load_checked_state};
+use crate::loading::{DeferredGenesis, LoadPurpose, LoadedState, StateOrigin, load_checked_state};
 use crate::merger::Merger;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
@@ -80,8 +80,12 @@ pub fn run_ledger(
         config.retains_log(),
     )?;
     let had_snapshot = snapshot.is_some();
-    let (LoadedState { position, state, store, is_from_rows }, first_state_hash) =
-        load_checked_state(&config, &genesis, &mut storage, snapshot, true)?;
+    // A replica's marker is optional, and no block waits for one.
+    let is_joining = has_chain_started || config.is_replica();
+    let purpose = if is_joining { LoadPurpose::Join } else { LoadPurpose::Start };
+    let (LoadedState { position, state, store, origin }, first_state_hash) =
+        load_checked_state(&config, &genesis, &mut storage, snapshot, purpose)?;
+    let (is_from_rows, active_version) = (origin == StateOrigin::Rows, state.get_active_version());
     if has_chain_started {
         storage.expect_entries();
     }
@@ -89,6 +93,11 @@ pub fn run_ledger(
     // The last process may have stopped before its merge.
     let unmerged_state = is_from_rows.then(|| state.to_records_only());
     let mut sequencer = Sequencer::new(&config.name, config.index, position, state);
+    let deferred_genesis = (origin == StateOrigin::HashOnly).then(|| {
+        sequencer.release_state();
+        let (directory, genesis) = (config.data_dir.clone(), genesis.clone());
+        DeferredGenesis { directory, genesis, store: store.clone() }
+    });
     // Each start repeats the migration until this snapshot replaces the earlier release's.
     if !is_from_rows && position.index > 0 {
         sequencer.request_snapshot();
@@ -116,7 +125,7 @@ pub fn run_ledger(
     let (input_sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
     let (command_sender, commands) = crossbeam_channel::bounded(COMMAND_QUEUE_LENGTH);
     let mut replication_config = configure_replication(&config, &genesis);
-    replication_config.active_version = sequencer.get_view().state.get_active_version();
+    replication_config.active_version = active_version;
     replication_config.first_state_hash = first_state_hash;
     replication_config.consensus.has_chain_started = has_chain_started;
     replication_config.consensus.recorded_digests = recorded_digests;
@@ -136,7 +145,14 @@ pub fn run_ledger(
         .name("scrubber".to_owned())
         .spawn(move || run_scrubber(&views_of_scrubber, &inputs_of_scrubber))?;
     let digest_file = Arc::new(digest_file);
-    let application = SequencerHandle { inputs: input_sender.clone(), views, digest_file, stores };
+    let application = SequencerHandle {
+        inputs: input_sender.clone(),
+        views,
+        digest_file,
+        stores,
+        merger: merger.clone(),
+        deferred_genesis,
+    };
     let replication = Replication::start(replication_config, storage, application)?;
     let (validator, validator_inputs) = Validator::new();
     let mut registry = Registry::default();

@@ -10,7 +10,7 @@ use leasehold_protocol::{Block, ChainId, Height, StateHash};
 use leasehold_replication::{SnapshotReader, Storage};
 
 use crate::archive::open_archive;
-use crate::loading::{LoadedState, load_checked_state};
+use crate::loading::{LoadPurpose, LoadedState, load_checked_state};
 
 /// Executes the node's whole log, because its last entries may have committed without its knowledge.
 /// The state reads from the data directory, which the returned `Storage` keeps locked.
@@ -19,7 +19,7 @@ pub fn load_last_state(config: &LedgerConfig) -> anyhow::Result<(LogPosition, St
     let (mut storage, snapshot) = open_storage(config, genesis.chain_id)?;
     // A quarantine takes the log too, which another node's snapshot can still make usable.
     let (LoadedState { mut position, mut state, .. }, _) =
-        load_checked_state(config, &genesis, &mut storage, snapshot, false)?;
+        load_checked_state(config, &genesis, &mut storage, snapshot, LoadPurpose::Offline)?;
     ensure!(
         !storage.is_empty() && !storage.has_lost_data(),
         "the data in {} is corrupt or missing; use another ledger node",

@@ -21,6 +21,7 @@ use tokio::sync::watch;
 
 use crate::NodeHandle;
 use crate::disposal::Disposal;
+use crate::loading::DeferredGenesis;
 use crate::merger::Merger;
 use crate::prefetcher::Prefetcher;
 use crate::published_digest::DigestFile;
@@ -49,6 +50,9 @@ pub(crate) struct SequencerHandle {
     pub views: watch::Receiver<Arc<View>>,
     pub digest_file: Arc<DigestFile>,
     pub stores: Arc<Stores>,
+    pub merger: Merger,
+    /// While it is set, the sequencer has no state.
+    pub deferred_genesis: Option<DeferredGenesis>,
 }
 
 impl SequencerHandle {
@@ -56,11 +60,28 @@ impl SequencerHandle {
         // The receiver is gone only if the node is stopping.
         drop(self.inputs.send(input));
     }
+
+    /// Precedes each entry.
+    fn prepare_execution(&mut self) {
+        match self.deferred_genesis.take().map(DeferredGenesis::load_state) {
+            Some(Ok((state, store))) => {
+                self.send_input(Input::Restore(LogPosition::default(), Box::new(state), store));
+            }
+            Some(Err(error)) => self.send_input(Input::Failure(error)),
+            None => self.merger.wait_while_busy(|| {
+                let state = &self.views.borrow().state;
+                state.count_unmerged_bytes() > state.get_copy_quotas().get_max_executed_bytes()
+            }),
+        }
+    }
 }
 
 impl Application for SequencerHandle {
     fn handle_event(&mut self, event: Event) -> Option<StateHash> {
-        let channel = matches!(event, Event::Appended(_)).then(|| crossbeam_channel::bounded(1));
+        let channel = matches!(event, Event::Appended(_)).then(|| {
+            self.prepare_execution();
+            crossbeam_channel::bounded(1)
+        });
         let (sender, digest) = channel.unzip();
         self.send_input(Input::Event(event, sender));
         digest?.recv().ok()?
@@ -102,6 +123,7 @@ impl Application for SequencerHandle {
     }
 
     fn restore_snapshot(&mut self, snapshot: SnapshotReader) -> io::Result<()> {
+        self.deferred_genesis = None;
         let (sender, released) = crossbeam_channel::bounded(0);
         self.send_input(Input::ReleaseState(sender));
         _ = released.recv();

@@ -64,7 +64,7 @@ fn leave_runtime<T>(run: impl FnOnce() -> T) -> T {
     }
 }
 
-fn wait_for_store<T>(read: impl FnOnce() -> T) -> T {
+pub(crate) fn wait_for_store<T>(read: impl FnOnce() -> T) -> T {
     let (start_time, number) = (read_clock(), WAIT_COUNT.fetch_add(1, Relaxed));
     THREAD_WAIT_COUNT.set(THREAD_WAIT_COUNT.get() + 1);
     lock_waits().insert((start_time, number));

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use leasehold_client::{ReadOptions, Transaction};
-use leasehold_cluster::NodeId;
+use leasehold_cluster::{ClusterOptions, NodeId};
 use leasehold_ledger_state::{RecordStore, StoreChange};
+use leasehold_protocol::import::ImportWriter;
 use leasehold_protocol::{Agreement, KeyList};
 use leasehold_store::DiskStore;
 
@@ -126,6 +127,45 @@ fn refetches_a_store_that_is_corrupt_missing_older_than_its_rows_or_wrong() {
         check_recovery(system, wrong).await?;
         assert!(list_files(system, wrong, "damaged")?.is_empty());
         Ok(())
+    });
+}
+
+#[test]
+fn empty_voter_loads_the_import_only_until_the_leader_has_a_restart_point() {
+    let import = tempfile::NamedTempFile::new().unwrap();
+    let mut writer = ImportWriter::new(import.as_file()).unwrap();
+    for index in 0..RECORD_COUNT {
+        writer.write_record(&format!("old/{index}"), &vec![index; RECORD_BYTES]).unwrap();
+    }
+    writer.finish().unwrap();
+    let configure = |options: &mut ClusterOptions| {
+        options.import = Some(import.path().to_owned());
+        snapshot_often(options);
+    };
+    run_system(configure, async |system| {
+        let leader = system.find_leader(TIMEOUT)?;
+        let node = system.list_ledgers().find(|&node| node != leader).context("no follower")?;
+        let wipe_and_count_lines = async || {
+            system.wait_for_blocks(2).await?;
+            system.wipe_node(node)?;
+            system.restart_node(node)?;
+            check_recovery(system, node).await?;
+            let log = system.read_log_tail(node, usize::MAX);
+            anyhow::Ok(
+                ["loading the genesis", "fetching a snapshot"]
+                    .map(|line| log.matches(line).count()),
+            )
+        };
+        assert_eq!(wipe_and_count_lines().await?, [1, 0]);
+        // The whole log is still below the size that a voter retains.
+        write_and_merge(system, "new", &Vec::from_iter(system.list_ledgers())).await?;
+        assert_eq!(wipe_and_count_lines().await?, [1, 1]);
+
+        // The fetched state is the restart point.
+        system.kill_node(node)?;
+        system.restart_node(node)?;
+        check_recovery(system, node).await?;
+        system.compare_state_hashes().await
     });
 }
 

@@ -60,3 +60,18 @@ fn voters_drop_the_entries_that_are_archived_or_beyond_the_limit() {
     assert_eq!(count_copies(&mut cluster, second), 0);
     assert!(cluster.get_consensus(0).get_status().log_bytes <= 6 * ENTRY_BYTES);
 }
+
+#[test]
+fn an_empty_voter_fetches_a_state_unless_archives_need_the_first_entry() {
+    for (max_unarchived_log_bytes, fetch_count) in [(0, 1), (6 * ENTRY_BYTES, 0)] {
+        let mut cluster = Cluster::default();
+        cluster.max_unarchived_log_bytes = max_unarchived_log_bytes;
+        ALL.into_iter().for_each(|node| cluster.restart_node(node));
+        let index = append_entry(&mut cluster);
+        assert_eq!(count_copies(&mut cluster, index), 5);
+        let [_, follower, ..] = cluster.sort_voters();
+        cluster.wipe_node(follower);
+        cluster.run_for_seconds(5);
+        assert_eq!(cluster.get_node(follower).fetch_sources.len(), fetch_count);
+    }
+}
