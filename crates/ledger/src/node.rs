@@ -28,6 +28,7 @@ use crate::loading::{DeferredGenesis, LoadPurpose, LoadedState, StateOrigin, loa
 use crate::merger::Merger;
 use crate::metrics::Metrics;
 use crate::prefault::run_prefaulter;
+use crate::prefetcher::ReplayPrefetcher;
 use crate::published_digest::DigestFile;
 use crate::runtimes::Runtimes;
 use crate::safe_stop::SafeStop;
@@ -147,6 +148,7 @@ pub fn run_ledger(
     let digest_file = Arc::new(digest_file);
     let application = SequencerHandle {
         inputs: input_sender.clone(),
+        replay_prefetcher: ReplayPrefetcher::start(views.clone())?,
         views,
         digest_file,
         stores,

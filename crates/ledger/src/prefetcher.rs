@@ -1,11 +1,15 @@
 //! The threads that prefetch from the record store, and the handover of a leader whose store stalls.
 
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
+use bytes::Bytes;
 use crossbeam_channel::Sender;
-use leasehold_ledger_core::Prefetch;
+use leasehold_ledger_core::{Prefetch, View};
 use leasehold_os::read_clock;
+use leasehold_protocol::Block;
+use tokio::sync::watch;
 
 use crate::NodeHandle;
 use crate::merge_monitor::MergeMonitor;
@@ -40,6 +44,27 @@ impl Prefetcher {
         if prefetch.is_awaited() || self.0.len() < MAX_QUEUE_LENGTH {
             drop(self.0.send(prefetch));
         }
+    }
+}
+
+/// While a node that is behind executes a block, a thread loads the keys of the next one.
+pub(crate) struct ReplayPrefetcher(Sender<Bytes>);
+
+impl ReplayPrefetcher {
+    pub fn start(views: watch::Receiver<Arc<View>>) -> io::Result<Self> {
+        let (sender, encodings) = crossbeam_channel::bounded::<Bytes>(1);
+        thread::Builder::new().name("replay-prefetch".to_owned()).spawn(move || {
+            for block in encodings.iter().filter_map(|encoding| Block::decode(&encoding).ok()) {
+                let view = views.borrow().clone();
+                view.state.prefetch_block(&block);
+            }
+        })?;
+        Ok(Self(sender))
+    }
+
+    /// Skips the block while the thread is busy.
+    pub fn enqueue_block(&self, encoding: &Bytes) {
+        drop(self.0.try_send(encoding.clone()));
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender, select_biased};
-use leasehold_consensus::{Event, LogPosition};
+use leasehold_consensus::{Entry, Event, LogPosition};
 use leasehold_ledger_core::{Class, Command, Output, Sequencer, Step, View};
 use leasehold_ledger_state::{State, is_corrupt_snapshot};
 use leasehold_os::read_clock;
@@ -23,7 +23,7 @@ use crate::NodeHandle;
 use crate::disposal::Disposal;
 use crate::loading::DeferredGenesis;
 use crate::merger::Merger;
-use crate::prefetcher::Prefetcher;
+use crate::prefetcher::{Prefetcher, ReplayPrefetcher};
 use crate::published_digest::DigestFile;
 use crate::relay_queue::RelayQueue;
 use crate::stores::Stores;
@@ -51,6 +51,7 @@ pub(crate) struct SequencerHandle {
     pub digest_file: Arc<DigestFile>,
     pub stores: Arc<Stores>,
     pub merger: Merger,
+    pub replay_prefetcher: ReplayPrefetcher,
     /// While it is set, the sequencer has no state.
     pub deferred_genesis: Option<DeferredGenesis>,
 }
@@ -85,6 +86,10 @@ impl Application for SequencerHandle {
         let (sender, digest) = channel.unzip();
         self.send_input(Input::Event(event, sender));
         digest?.recv().ok()?
+    }
+
+    fn announce_entry(&mut self, next_entry: &Entry) {
+        self.replay_prefetcher.enqueue_block(&next_entry.data);
     }
 
     fn create_state_source(&self) -> StateSource {

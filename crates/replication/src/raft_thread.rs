@@ -295,10 +295,19 @@ pub(crate) fn run_delivery(
     restore_count: &AtomicU64,
     inputs: &InputSender,
 ) {
-    for delivery in deliveries {
+    let mut queue = VecDeque::new();
+    while let Some(delivery) = queue.pop_front().or_else(|| deliveries.recv().ok()) {
         match delivery {
             Delivery::Event(event) => {
                 let is_entry = matches!(event, Event::Appended(_));
+                if is_entry {
+                    queue.extend(deliveries.try_iter());
+                    let next_entry = queue.iter().find_map(|delivery| match delivery {
+                        Delivery::Event(Event::Appended(entry)) => Some(entry),
+                        _ => None,
+                    });
+                    next_entry.into_iter().for_each(|entry| application.announce_entry(entry));
+                }
                 let digest = application.handle_event(event);
                 if is_entry {
                     inputs.send(Input::Delivered(digest));

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{
-    AgreedDigest, Config, Consensus, Event, ForwardMode, LogIndex, LogPosition, SnapshotKind,
-    Status, Term,
+    AgreedDigest, Config, Consensus, Entry, Event, ForwardMode, LogIndex, LogPosition,
+    SnapshotKind, Status, Term,
 };
 use leasehold_net::{Connector, Listener, NodeIdentity, PEER_LIMITS, TlsFiles};
 use leasehold_os::read_clock;
@@ -90,6 +90,9 @@ pub type GossipHandler = Box<dyn Fn(NodeIndex, &[u8]) + Send>;
 pub trait Application: Send + 'static {
     /// After `Event::Appended`, returns the argument of `Consensus::handle_delivered`.
     fn handle_event(&mut self, event: Event) -> Option<StateHash>;
+    /// Precedes an `Event::Appended` if the next entry is already waiting, as in a replay. It may
+    /// never be delivered.
+    fn announce_entry(&mut self, _next_entry: &Entry) {}
     /// Is called once. The result is used on other threads.
     fn create_state_source(&self) -> StateSource {
         Box::new(|_| None)

@@ -4,9 +4,10 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use leasehold_protocol::limits::{MAX_KEY_BYTES, MAX_RECORDS};
 use leasehold_protocol::{
-    Body, Checkpoint, DelegationInfo, DelegationNumber, Height, KeyList, PrincipalId,
+    Block, Body, Checkpoint, DelegationInfo, DelegationNumber, Height, KeyList, PrincipalId,
     SignedTransaction, iterate_credits,
 };
 use serde::{Deserialize, Serialize};
@@ -265,6 +266,17 @@ impl State {
         transactions: impl IntoIterator<Item = &'a SignedTransaction>,
     ) {
         self.maps.records.load_keys(self.list_reads(transactions).iterate_keys());
+    }
+
+    /// Loads what a block that follows soon will probably read, and what the next cleanup will.
+    pub fn prefetch_block(&self, block: &Block) {
+        let decode = |encoding: &Bytes| {
+            SignedTransaction::decode_logged(encoding.clone(), block.version).ok()
+        };
+        self.prefetch_transactions(&Vec::from_iter(block.transactions.iter().filter_map(decode)));
+        if self.has_cleanup_reads() {
+            self.prefetch_cleanup();
+        }
     }
 
     /// Whether `prefetch_cleanup` may read from a disk.

@@ -21,3 +21,16 @@ fn cleanup_after_a_day_is_prefetched() {
     ledger.advance_blocks(8);
     assert_eq!(ledger.list_outcomes(), []);
 }
+
+#[test]
+fn a_replay_can_load_the_keys_of_a_later_block() {
+    let mut ledger = Ledger::new();
+    ledger.submit_all(vec![(OWNER, create_put("key", "old"))]);
+    let states = [(); 2].map(|()| ledger.state.to_uncached());
+    ledger.advance_blocks(1);
+    let signed = ledger.create_transaction(OWNER, create_put("key", "new"));
+    let mut block = ledger.state.begin_block();
+    block.apply_transaction(&signed).unwrap();
+    states[1].prefetch_block(&block.finish(0).1);
+    assert_eq!(states.map(|state| state.prefetch_reads(&state.list_reads([&signed]))), [1, 0]);
+}
