@@ -40,6 +40,8 @@ impl LogArguments {
             tracing::warn!(line_count, "dropped log lines, because standard error was not read");
         })?;
         let writer = LOG_WRITER.get_or_init(|| writer).clone();
+        let queue = writer.clone();
+        leasehold_metrics::watch_resource("unwritten_log_bytes", move || queue.measure_usage());
         // Internal errors would go to standard error directly.
         let builder = tracing_subscriber::fmt().log_internal_errors(false);
         let builder = builder.with_env_filter(filter).with_writer(writer);

@@ -57,6 +57,11 @@ impl LossyWriter {
         }
     }
 
+    /// Returns the queued bytes and their limit.
+    pub fn measure_usage(&self) -> (u64, u64) {
+        (self.lock_queue().byte_count as u64, MAX_QUEUED_BYTES as u64)
+    }
+
     /// Returns when every queued message is written, or after `timeout`.
     pub fn wait_until_written(&self, timeout: Duration) {
         let is_pending = |queue: &mut Queue| queue.byte_count > 0;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, value_parser};
 use leasehold_config::{ExecutorConfig, LedgerConfig, RelayConfig};
 use leasehold_ledger::Exit;
+use leasehold_metrics::start_sampling;
 use leasehold_protocol::Height;
 
 use crate::logging::LogArguments;
@@ -42,6 +43,9 @@ pub struct LedgerArguments {
     /// requires_start_command, run it once for all five. Never run it after a loss of data.
     #[arg(long, conflicts_with_all = ["poll_answers", "backup_path"])]
     start_chain: bool,
+    /// Print the last principals that this node has recorded, which a restore needs, and exit.
+    #[arg(long, conflicts_with_all = ["poll_answers", "backup_path", "start_chain"])]
+    print_principals: bool,
 }
 
 #[derive(Args)]
@@ -67,6 +71,10 @@ pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
     if arguments.start_chain {
         return leasehold_ledger::permit_chain_start(&config);
     }
+    if arguments.print_principals {
+        return print_principals(&config);
+    }
+    start_sampling(config.tls.as_ref(), Some(&config.data_dir))?;
     match leasehold_ledger::run_ledger(config, arguments.poll_answers.map(usize::from))? {
         Exit::Stopped => Ok(()),
         Exit::Restart => {
@@ -75,6 +83,14 @@ pub fn run_ledger(arguments: LedgerArguments) -> Result<()> {
             Err(leasehold_os::restart_process()).context("cannot restart")
         }
     }
+}
+
+fn print_principals(config: &LedgerConfig) -> Result<()> {
+    let path = config.data_dir.join(leasehold_config::LAST_PRINCIPALS_FILE);
+    if path.try_exists()? {
+        print_line!("{}", std::fs::read_to_string(path)?.trim_end());
+    }
+    Ok(())
 }
 
 pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
@@ -87,12 +103,15 @@ pub fn run_executor(arguments: ExecutorArguments) -> Result<()> {
     } else if let Some(core_count) = arguments.per_core {
         return supervisor::supervise_executors(&config, core_count);
     }
+    start_sampling(config.tls.as_ref(), None)?;
     Ok(leasehold_executor::run_executor(config)?)
 }
 
 pub fn run_relay(arguments: NodeArguments) -> Result<()> {
     prepare_process(&arguments)?;
-    Ok(leasehold_relay::run_relay(RelayConfig::load(&arguments.config_path)?)?)
+    let config = RelayConfig::load(&arguments.config_path)?;
+    start_sampling(config.tls.as_ref(), None)?;
+    Ok(leasehold_relay::run_relay(config)?)
 }
 
 fn prepare_process(arguments: &NodeArguments) -> Result<()> {

@@ -1,10 +1,12 @@
 //! `leasehold sink`: mirrors the settled records into a database.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use clap::{Args, Subcommand};
-use leasehold_sink::{Database, SinkOptions, TableName};
+use leasehold_net::{Listener, PublicTlsFiles, TlsFiles};
+use leasehold_sink::{Database, SinkMetrics, SinkOptions, TableName};
 
 use crate::logging::LogArguments;
 
@@ -29,12 +31,21 @@ pub struct PostgresArguments {
     /// The client profile, which needs no key [default: leasehold-dev/client.toml, if it exists]
     #[arg(long, value_name = "FILE", env = "LEASEHOLD_PROFILE")]
     profile: Option<PathBuf>,
+    /// Serve /metrics and /healthz at this IP:PORT. Any but a loopback address needs TLS.
+    #[arg(long, value_name = "ADDRESS")]
+    http_listen: Option<SocketAddr>,
+    /// The PEM certificate chain for --http-listen.
+    #[arg(long, value_name = "FILE", requires_all = ["tls_key", "http_listen"])]
+    tls_certificate: Option<PathBuf>,
+    /// Its key.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
     #[command(flatten)]
     logging: LogArguments,
 }
 
 pub fn run_sink(SinkCommand::Postgres(arguments): SinkCommand) -> Result<()> {
-    let PostgresArguments { url, prefix, table, profile, logging } = arguments;
+    let PostgresArguments { url, prefix, table, profile, logging, .. } = arguments;
     logging.start_logging()?;
     leasehold_os::exit_with_parent()?;
     let password = std::env::var("PGPASSWORD").ok();
@@ -45,7 +56,22 @@ pub fn run_sink(SinkCommand::Postgres(arguments): SinkCommand) -> Result<()> {
     };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let options = SinkOptions { database, table, prefix };
+    let metrics = SinkMetrics::default();
+    if let Some(address) = arguments.http_listen {
+        let tls = arguments.tls_certificate.zip(arguments.tls_key).map(|(certificate, key)| {
+            // As a public certificate, it is read again after a renewal. It has no peers to verify.
+            let public =
+                Some(PublicTlsFiles { certificate: certificate.clone(), key: key.clone() });
+            TlsFiles { ca: PathBuf::new(), certificate, key, public }
+        });
+        let server = tls.as_ref().map(|tls| tls.load_server_config(None)).transpose()?;
+        let _context = runtime.enter();
+        let listener = Listener::bind(address, server, leasehold_metrics::HTTP_LIMITS)
+            .context("--http-listen needs a free port, and --tls-certificate unless on loopback")?;
+        leasehold_metrics::start_sampling(tls.as_ref(), None)?;
+        metrics.start_server(listener, &table);
+    }
+    let options = SinkOptions { database, table, prefix, metrics };
     let Err(error) = runtime.block_on(leasehold_sink::run_sink(&options, load_profile));
     Err(error)
 }

@@ -17,7 +17,7 @@ pub fn save_durable_toml(path: &Path, value: &impl Serialize) -> io::Result<()> 
     write_durable_file(path, encode_toml(value)?.as_bytes(), PUBLIC_FILE_MODE)
 }
 
-fn encode_toml(value: &impl Serialize) -> io::Result<String> {
+pub fn encode_toml(value: &impl Serialize) -> io::Result<String> {
     toml::to_string_pretty(value).map_err(io::Error::other)
 }
 

@@ -195,6 +195,69 @@ groups:
         annotations:
           summary: No relay admits spectators, because each is down or gets no blocks.
 
+      # docs/monitoring.md lists the resources. One that is switched off has the limit 0.
+      - record: leasehold:resource_use
+        expr: leasehold_resource_usage / (leasehold_resource_limit > 0)
+
+      - alert: LeaseholdResourceNearlyFull
+        expr: leasehold:resource_use > 0.8
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} uses over 80% of its limit on {{ $labels.resource }}."
+
+      - alert: LeaseholdResourceFull
+        expr: leasehold:resource_use > 0.95
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} uses over 95% of its limit on {{ $labels.resource }}."
+
+      # Compactions make the use swing, so only a disk that is already half full counts.
+      - alert: LeaseholdDiskFillingUp
+        expr: >-
+          leasehold:resource_use{resource="disk_bytes"} > 0.5
+          and predict_linear(leasehold:resource_use{resource="disk_bytes"}[1h], 6 * 3600) > 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "At its present rate, the disk of {{ $labels.node }} is full within 6 hours."
+
+      - alert: LeaseholdCertificateExpiring
+        expr: leasehold_certificate_expiry_seconds - time() < 7 * 86400
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.node }} expires within 7 days, or is invalid."
+
+      - alert: LeaseholdConnectionsRefused
+        expr: rate(leasehold_refused_connections_total[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} keeps refusing {{ $labels.resource }}, in all or from one host."
+
+      # This covers the queues that fill and empty between two scrapes, and max_checkpoint_interval_s.
+      - alert: LeaseholdRequestsRefused
+        expr: >-
+          sum by (job) (rate(leasehold_ledger_refusals_total{code="overloaded"}[1m])) > 1
+          or sum by (job) (rate(leasehold_executor_overloaded_transactions_total[1m]))
+          > 1 + 0.01 * sum by (job) (rate(leasehold_executor_applied_transactions_total[1m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests keep getting `overloaded`.
+
+      # Of several sinks for one table, one is enough.
+      - alert: LeaseholdSinkBehind
+        expr: >-
+          max by (job) (leasehold_ledger_height)
+          - on (job) group_right max by (job, table) (leasehold_sink_height) > 750
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The table {{ $labels.table }} is loading, or over 5 minutes behind."
+
       # A repair can take less than a scrape interval, so the counter keeps the alert for an hour.
       - alert: LeaseholdNodeDiverged
         expr: leasehold_ledger_diverged == 1 or increase(leasehold_ledger_divergences_total[1h]) > 0
@@ -211,10 +274,15 @@ groups:
 
       # The height of a node that replays its log changes too, but exceeds no earlier one. Nor does
       # that of a new chain, so a node that advances after its recovery also counts as progress.
+      # A pod that is not scheduled is no target, so all voters can also vanish.
       - alert: LeaseholdLedgerStalled
         expr: >-
           max by (job) (changes(leasehold_ledger_height[20s])) == 0
           or max by (job) (up{job="leasehold", kind="voter"}) == 0
+          or (
+            count by (job) (last_over_time(up{job="leasehold", kind="voter"}[1h]))
+            unless count by (job) (up{job="leasehold", kind="voter"})
+          )
           or (
             max by (job) (max_over_time(leasehold_ledger_height[20s]))
               <= max by (job) (max_over_time(leasehold_ledger_height[1h] offset 20s))

@@ -218,3 +218,66 @@ tests:
       - expr: 'count by (alertname) (ALERTS{alertname=~".*Relays.*", alertstate="firing"})'
         eval_time: 13m
         exp_samples: [{ labels: '{alertname="LeaseholdRelaysUnavailable"}', value: 1 }]
+
+  # The node "healthy" has a brief peak of everything, and "off" a limit of 0.
+  - interval: 5s
+    input_series:
+      - { series: 'leasehold_resource_usage{node="healthy", resource="open_files"}', values: 79x100 99x4 79x20 }
+      - { series: 'leasehold_resource_limit{node="healthy", resource="open_files"}', values: 100x130 }
+      - { series: 'leasehold_resource_usage{node="off", resource="block_bytes"}', values: 5x130 }
+      - { series: 'leasehold_resource_limit{node="off", resource="block_bytes"}', values: 0x130 }
+      - { series: 'leasehold_resource_usage{node="high", resource="leases"}', values: 81x130 }
+      - { series: 'leasehold_resource_limit{node="high", resource="leases"}', values: 100x130 }
+      - { series: 'leasehold_resource_usage{node="full", resource="delegations"}', values: 0x108 96x22 }
+      - { series: 'leasehold_resource_limit{node="full", resource="delegations"}', values: 100x130 }
+      - { series: 'leasehold_certificate_expiry_seconds{node="healthy", certificate="public"}', values: 700000x130 }
+      - { series: 'leasehold_certificate_expiry_seconds{node="expiring", certificate="public"}', values: 605000x130 }
+      - { series: 'leasehold_certificate_expiry_seconds{node="invalid", certificate="public"}', values: 0x130 }
+      - { series: 'leasehold_refused_connections_total{node="healthy"}', values: 0x60 900x70 }
+      - { series: 'leasehold_refused_connections_total{node="refusing"}', values: 0+1x130 }
+      - { series: 'leasehold_ledger_refusals_total{job="healthy", code="overloaded"}', values: 0+2x130 }
+      - { series: 'leasehold_ledger_refusals_total{job="healthy", code="delegated"}', values: 0+900x130 }
+      - { series: 'leasehold_ledger_refusals_total{job="ledger", code="overloaded"}', values: 0+10x130 }
+      - { series: 'leasehold_executor_overloaded_transactions_total{job="healthy"}', values: 0+50x130 }
+      - { series: 'leasehold_executor_applied_transactions_total{job="healthy"}', values: 0+9000x130 }
+      - { series: 'leasehold_executor_overloaded_transactions_total{job="executor"}', values: 0+200x130 }
+      - { series: 'leasehold_executor_applied_transactions_total{job="executor"}', values: 0+9000x130 }
+      - { series: 'leasehold_ledger_height{job="sinks"}', values: 1000+12x130 }
+      - { series: 'leasehold_sink_height{job="sinks", node="a", table="healthy"}', values: 990+12x130 }
+      - { series: 'leasehold_sink_height{job="sinks", node="b", table="healthy"}', values: 0x130 }
+      - { series: 'leasehold_sink_height{job="sinks", node="c", table="stalled"}', values: 900x130 }
+    promql_expr_test:
+      - expr: count by (alertname, job, node, table) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdResourceNearlyFull", node="high"}', value: 1 }
+          - { labels: '{alertname="LeaseholdResourceFull", node="full"}', value: 1 }
+          - { labels: '{alertname="LeaseholdCertificateExpiring", node="expiring"}', value: 1 }
+          - { labels: '{alertname="LeaseholdCertificateExpiring", node="invalid"}', value: 1 }
+          - { labels: '{alertname="LeaseholdConnectionsRefused", node="refusing"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRequestsRefused", job="ledger"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRequestsRefused", job="executor"}', value: 1 }
+          - { labels: '{alertname="LeaseholdSinkBehind", job="sinks", table="stalled"}', value: 1 }
+
+  # One disk gains 12% an hour, one 0.6%, and one is still mostly empty.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_resource_usage{node="fast", resource="disk_bytes"}', values: 5500+20x30 }
+      - { series: 'leasehold_resource_limit{node="fast", resource="disk_bytes"}', values: 10000x30 }
+      - { series: 'leasehold_resource_usage{node="slow", resource="disk_bytes"}', values: 7000+1x30 }
+      - { series: 'leasehold_resource_limit{node="slow", resource="disk_bytes"}', values: 10000x30 }
+      - { series: 'leasehold_resource_usage{node="new", resource="disk_bytes"}', values: 0+100x30 }
+      - { series: 'leasehold_resource_limit{node="new", resource="disk_bytes"}', values: 10000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: '{alertname="LeaseholdDiskFillingUp", node="fast"}', value: 1 }]
+
+  # The last voter's pod is deleted at 1m.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="leasehold", instance="a", kind="voter"}', values: 1x12 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="LeaseholdLedgerStalled"}', value: 1 }]

@@ -22,7 +22,7 @@ define_map_set! {
 /// Applies to outcome cursors, delegation numbers, and lease and group IDs.
 const GENERATION_NUMBERS: u64 = 1000 * GENERATION_HEIGHTS;
 /// Keeps heights within the 39 bits of an executor's versions, and all counters below 2^53.
-const MAX_GENERATION: u32 = 500;
+pub(crate) const MAX_GENERATION: u32 = 500;
 
 impl State {
     /// Returns the greatest generation whose range any counter has reached.

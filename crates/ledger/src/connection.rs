@@ -5,10 +5,12 @@
 
 use std::mem;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
+use leasehold_metrics::watch_permits;
 use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, HANDSHAKE_TIMEOUT, Listener, Stream};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
@@ -41,9 +43,9 @@ const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct AnonymousLimits {
     incomplete_frames: FrameBudget,
     /// One permit per byte of the payloads that are larger than two turns' output.
-    unsent_bytes: Semaphore,
+    unsent_bytes: Arc<Semaphore>,
     /// The same for connections that watch, so that they cannot make a large read fail.
-    unsent_watch_bytes: Semaphore,
+    unsent_watch_bytes: Arc<Semaphore>,
     /// A connection whose last turn was expensive needs a permit for its next one, which keeps
     /// threads free for small requests.
     expensive_turns: Semaphore,
@@ -55,8 +57,8 @@ impl AnonymousLimits {
     pub fn new(thread_count: usize) -> Self {
         Self {
             incomplete_frames: FrameBudget::new(MAX_INCOMPLETE_FRAME_BYTES),
-            unsent_bytes: Semaphore::new(MAX_UNSENT_BYTES),
-            unsent_watch_bytes: Semaphore::new(MAX_UNSENT_BYTES),
+            unsent_bytes: watch_permits("unsent_answer_bytes", MAX_UNSENT_BYTES),
+            unsent_watch_bytes: watch_permits("unsent_watch_bytes", MAX_UNSENT_BYTES),
             store_turns: Semaphore::new(2 * thread_count),
             expensive_turns: Semaphore::new((thread_count / 2).max(1)),
         }

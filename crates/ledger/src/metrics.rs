@@ -35,6 +35,8 @@ impl Metrics {
             connections: Gauge::default(),
             slow_clients: Counter::default(),
         };
+        // An alert needs this series.
+        metrics.refusals.get_or_create(&[("code", "overloaded")]).inc_by(0);
         registry.register(
             "leasehold_ledger_block_step_seconds",
             "Time of each step in the processing of a block",

@@ -67,6 +67,8 @@ pub fn run_ledger(
             + leasehold_store::MAX_OPEN_FILES
             + usize::from(config.is_archive()) * leasehold_archive::MAX_OPEN_FILES,
     );
+    leasehold_metrics::watch_listener("client_connections", &client_limiter);
+    leasehold_metrics::watch_listener("http_connections", &http_limiter);
     config.limits = client_limiter.get_limits();
     let genesis = config.load_genesis()?;
     let has_chain_started = match config.requires_start_command {

@@ -112,10 +112,20 @@ struct ConnectionTable {
     connection_count: usize,
     pool: Option<DescriptorPool>,
     last_id: u64,
+    refusal_count: u64,
     /// Each host's addresses and eviction signals by permit ID. No host has an empty map.
     hosts: HashMap<IpAddr, BTreeMap<u64, (IpAddr, CancellationToken)>>,
     /// By permit ID, the host against which each connection of a trusted proxy counts now.
     proxied_hosts: HashMap<u64, IpAddr>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct ListenerUsage {
+    pub connection_count: usize,
+    /// Less than the configured one while another listener has the shared descriptors.
+    pub max_connections: usize,
+    /// Counts the connections that were refused or evicted.
+    pub refusal_count: u64,
 }
 
 /// Counts as one connection until it is dropped or evicted.
@@ -148,17 +158,26 @@ impl ConnectionLimiter {
         self.limits
     }
 
+    pub fn measure_usage(&self) -> ListenerUsage {
+        let table = lock_table(&self.table);
+        let &ConnectionTable { connection_count, refusal_count, .. } = &*table;
+        let descriptor_count = table.pool.as_ref().map_or(usize::MAX, |pool| {
+            connection_count.max(pool.own_count) + pool.permits.available_permits()
+        });
+        let max_connections = self.limits.max_connections.min(descriptor_count);
+        ListenerUsage { connection_count, max_connections, refusal_count }
+    }
+
     /// Returns `None` if a connection from `address` would exceed a limit.
     pub fn acquire_permit(&self, address: IpAddr) -> Option<ConnectionPermit> {
         let host = identify_host(address);
         let mut table = lock_table(&self.table);
         if table.connection_count >= self.limits.max_connections
             || self.is_host_full(&table, address)
+            || table.find_shared_permits().is_some_and(|permits| permits.forget_permits(1) == 0)
         {
+            table.refusal_count += 1;
             return None;
-        }
-        if let Some(permits) = table.find_shared_permits() {
-            permits.try_acquire().ok()?.forget();
         }
         table.connection_count += 1;
         table.last_id += 1;
@@ -204,6 +223,7 @@ impl ConnectionLimiter {
             _ => return None,
         };
         let id = table.find_newest_of_busiest_address(host, min_count)?;
+        table.refusal_count += 1;
         table.hosts[&host][&id].1.cancel();
         table.remove_connection(host, id);
         Some(id)
@@ -293,6 +313,7 @@ impl ProxiedConnection {
             return Ok(());
         };
         if limiter.is_host_full(&table, address) {
+            table.refusal_count += 1;
             let limit = limiter.limits.max_connections_per_host;
             let reason = format!("{address} has max_connections_per_host = {limit} connections");
             return Err(Error::Overloaded { reason, retry_after_ms: 1000 });
@@ -400,6 +421,8 @@ mod tests {
         };
         let (mut streams, watchers) = (fill(&http), fill(&client));
         assert_eq!((streams.len(), watchers.len()), (30, 10));
+        let usage = ListenerUsage { connection_count: 10, max_connections: 10, refusal_count: 1 };
+        assert_eq!(client.measure_usage(), usage);
         let _executor = admits_new_host(&client).unwrap();
         streams.truncate(25);
         let more_watchers = fill(&client);

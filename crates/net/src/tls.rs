@@ -93,10 +93,7 @@ fn build_server_config(
 }
 
 /// Fails if the key does not belong to the first certificate, which always exists.
-pub(crate) fn load_certified_key(
-    certificate_path: &Path,
-    key_path: &Path,
-) -> io::Result<CertifiedKey> {
+pub fn load_certified_key(certificate_path: &Path, key_path: &Path) -> io::Result<CertifiedKey> {
     let key = PrivateKeyDer::from_pem_slice(read_private_file(key_path)?.as_bytes())
         .map_err(|error| describe_file_error(key_path, error))?;
     CertifiedKey::from_der(load_certificates(certificate_path)?, key, &create_provider())
@@ -193,7 +190,8 @@ fn create_roots(certificates: Vec<CertificateDer>, path: &Path) -> io::Result<Ro
     Ok(roots)
 }
 
-fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
+/// Fails if the PEM file has none.
+pub fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
     parse_certificates(&read_pem_file(path)?, path)
 }
 

@@ -5,9 +5,11 @@
 //! number of them may run, and each may be killed at any time.
 
 mod database;
+mod metrics;
 mod mirror;
 mod table;
 
 pub use database::Database;
+pub use metrics::SinkMetrics;
 pub use mirror::{SinkOptions, run_sink};
 pub use table::TableName;

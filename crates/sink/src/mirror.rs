@@ -11,7 +11,7 @@ use leasehold_protocol::{ChainId, Error as Refusal};
 use tracing::{info, warn};
 
 use crate::table::{Position, Table, TableConflict};
-use crate::{Database, TableName};
+use crate::{Database, SinkMetrics, TableName};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,6 +24,7 @@ pub struct SinkOptions {
     pub database: Database,
     pub table: TableName,
     pub prefix: String,
+    pub metrics: SinkMetrics,
 }
 
 /// Calls `load_profile` again after each failure, because a restore changes the chain in it.
@@ -44,6 +45,7 @@ pub async fn run_sink(
                 prefix: &options.prefix,
                 database: options.database.connect().await?,
                 table: &table,
+                metrics: &options.metrics,
                 has_progressed: &mut has_progressed,
             };
             mirror.update_table().await
@@ -52,6 +54,7 @@ pub async fn run_sink(
         if error.is::<TableConflict>() || !has_progressed && !is_temporary(&error) {
             return Err(error);
         }
+        options.metrics.failures.inc();
         let hint = match error.downcast_ref() {
             Some(Error::Refused(Refusal::ChainMismatch(_))) => {
                 "; after a restore, replace the profile, and the sink reloads the table"
@@ -91,6 +94,7 @@ struct Mirror<'a> {
     prefix: &'a str,
     database: tokio_postgres::Client,
     table: &'a Table,
+    metrics: &'a SinkMetrics,
     has_progressed: &'a mut bool,
 }
 
@@ -146,6 +150,7 @@ impl Mirror<'_> {
         update.delete_records().await?;
         loop {
             update.copy_records(&batch.block).await?;
+            self.metrics.loaded_records.inc_by(batch.block.changes.len() as u64);
             record_count += batch.block.changes.len();
             if batch.is_complete {
                 break;
@@ -164,6 +169,7 @@ impl Mirror<'_> {
         }
         update.commit_position(Position { chain_id, height }).await?;
         info!(record_count, records_per_s = compute_rate(record_count), "loaded the table");
+        self.metrics.height.set(height.0 as i64);
         *self.has_progressed = true;
         Ok(())
     }
@@ -192,6 +198,7 @@ impl Mirror<'_> {
             if position.height > stored.height {
                 update.commit_position(position).await?;
             }
+            self.metrics.height.set(position.height.max(stored.height).0 as i64);
             *self.has_progressed = true;
         }
     }

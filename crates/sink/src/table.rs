@@ -24,6 +24,12 @@ pub struct TableConflict(pub String);
 #[derive(Clone, Debug)]
 pub struct TableName(String);
 
+impl TableName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
 impl FromStr for TableName {
     type Err = String;
 

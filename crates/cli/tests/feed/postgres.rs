@@ -288,3 +288,27 @@ async fn follows_the_marketplace_guide() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs PostgreSQL"]
+async fn exports_its_load_and_its_height() -> Result<()> {
+    let (fixture, postgres) = (Fixture::start(100, |_| {})?, Postgres::start().await?);
+    let sink = start_sink(&fixture, &postgres, &["--http-listen", "0.0.0.0:7700"]);
+    assert_refused(&fixture, sink, "--tls-certificate").await?;
+    let address = format!("127.{}.{}.1:7700", rand::random_range(3..255), rand::random::<u8>());
+    let _sink = start_sink(&fixture, &postgres, &["--prefix", "item/", "--http-listen", &address])?;
+    fixture.wait_for_sink_log("loaded the table").await?;
+    let read_metric = |name: &str| -> Result<u64> {
+        let text =
+            ureq::get(format!("http://{address}/metrics")).call()?.into_body().read_to_string()?;
+        let series = format!("leasehold_sink_{name}{{table=\"leasehold_records\"}} ");
+        Ok(text.lines().find_map(|line| line.strip_prefix(&series)).unwrap_or_default().parse()?)
+    };
+    assert_eq!(read_metric("loaded_records_total")?, 100);
+    let later_height = fixture.reader.get_height().await?.0 + 2;
+    retry_until_ok(async || {
+        ensure!(read_metric("height")? >= later_height);
+        Ok(())
+    })
+    .await
+}

@@ -9,15 +9,19 @@ use serde_json::Value;
 
 use crate::{BINARY, assert_failure, wait_until};
 
-struct DevProcess {
+pub struct DevProcess {
     child: Child,
-    nodes: Vec<Value>,
+    pub nodes: Vec<Value>,
 }
 
 impl DevProcess {
     fn start(directory: &Path) -> Self {
+        Self::start_with_options(directory, &[])
+    }
+
+    pub fn start_with_options(directory: &Path, options: &[&str]) -> Self {
         let mut command = Command::new(BINARY);
-        command.args(["dev", "--executors", "1", "--dir"]).arg(directory);
+        command.args(["dev", "--executors", "1", "--dir"]).arg(directory).args(options);
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();

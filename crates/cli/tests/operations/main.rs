@@ -8,6 +8,7 @@ mod deployed;
 mod dev;
 mod init;
 mod log_readers;
+mod metrics;
 mod versions;
 mod voter_rename;
 

@@ -542,6 +542,7 @@ impl Engine {
             retained_count: self.recoveries.count_retained(),
             recordings: self.recordings.get_status(),
             connection_count: self.channels.connections.len(),
+            buffered_bytes: 0,
             commit_lag: now - self.delegations.schedule.find_oldest_change(),
             counters: Counters {
                 slow_consumers: self.channels.count_slow_consumers(),

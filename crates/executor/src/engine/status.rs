@@ -83,6 +83,8 @@ pub struct EngineStatus {
     pub retained_count: usize,
     pub recordings: RecordingStatus,
     pub connection_count: usize,
+    /// Of all connections. The server, which has those buffers, adds it.
+    pub buffered_bytes: usize,
     /// The age of the oldest applied transaction that is not committed.
     pub commit_lag: Duration,
     pub counters: Counters,

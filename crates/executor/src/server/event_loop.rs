@@ -32,7 +32,7 @@ use super::stop_timer::StopTimer;
 use super::streams::Streams;
 use super::trainer::Trainer;
 use super::write_thread::{Write, WriteThread};
-use crate::engine::{Engine, LedgerAction};
+use crate::engine::{Engine, EngineStatus, LedgerAction};
 
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
 const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
@@ -59,7 +59,7 @@ const MIN_SHARED_TURNS: usize = 64;
 const TASK_PERIOD: Duration = Duration::from_micros(500);
 const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 /// For the buffers of all clients together. Above it, the largest user is disconnected.
-const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
+pub(super) const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
 /// How long a drained executor keeps sending its last messages.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long it then waits for an archive to store its recordings.
@@ -163,6 +163,7 @@ impl EventLoop {
         compiler: &Compiler,
         mut lease_file: Option<&mut LeaseFile>,
     ) -> io::Result<()> {
+        leasehold_metrics::watch_listener("client_connections", &self.limiter);
         self.context.engine.set_utilization_clock(read_clock);
         leasehold_runtime::set_epoch_handler(busy_notices::send_notices);
         let mut events = Events::with_capacity(MAX_EVENTS);
@@ -514,7 +515,10 @@ impl EventLoop {
                 self.streams.handle_socket(id, socket, self.poll.registry(), &mut self.context);
             }
             // The requester may have timed out.
-            Event::StatusRequest(reply) => _ = reply.send(engine.get_status(*now)),
+            Event::StatusRequest(reply) => {
+                let buffered_bytes = self.buffered_bytes;
+                _ = reply.send(EngineStatus { buffered_bytes, ..engine.get_status(*now) });
+            }
             Event::Signal { is_forwarded } => {
                 tracing::info!("draining; a second signal exits at once");
                 self.signal_counts[usize::from(is_forwarded)] += 1;

@@ -4,55 +4,49 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::http::StatusCode;
 use axum::routing::get;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
-use leasehold_net::{FRAME_TIMEOUT, Listener};
-use leasehold_protocol::ChainId;
-use prometheus_client::encoding::text::encode;
+use leasehold_config::ExecutorConfig;
+use leasehold_metrics::{Usage, encode_metrics, serve_requests};
+use leasehold_net::Listener;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use super::EventSender;
+use super::event_loop::MAX_BUFFERED_BYTES;
 use super::mismatches::Mismatches;
 use super::status_sampler::StatusSampler;
 use crate::engine::{EngineStatus, ProgramFaults};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_REQUEST_BYTES: usize = 16 * 1024;
-const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Failure = (StatusCode, String);
 
-/// Serves one request per connection, so that one timeout bounds everything that a client can do.
 pub(super) async fn serve_http(
-    mut listener: Listener,
+    listener: Listener,
     sender: EventSender,
     mismatches: Mismatches,
-    chain_id: ChainId,
+    config: ExecutorConfig,
 ) {
     // Lets `manage wait` tell this executor from one of an earlier chain.
-    let chain_header = [("leasehold-chain-id", chain_id.to_string())];
+    let chain_header = [("leasehold-chain-id", config.chain_id.to_string())];
     let report_readiness =
         async move |sampler| (chain_header, check_readiness(sampler, mismatches).await);
+    let get_metrics = async move |State(sampler)| {
+        let status = request_status(&sampler).await?;
+        Ok::<_, Failure>(encode_metrics(
+            &[&collect_metrics(&status)],
+            &list_usages(&status, &config),
+        ))
+    };
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/healthz", get(check_health))
         .route("/readyz", get(report_readiness))
         .with_state(StatusSampler::start(sender));
-    loop {
-        let (stream, _) = listener.accept().await;
-        let service = TowerToHyperService::new(router.clone());
-        let connection = hyper::server::conn::http1::Builder::new()
-            .keep_alive(false)
-            .max_buf_size(MAX_REQUEST_BYTES)
-            .serve_connection(TokioIo::new(stream), service);
-        tokio::spawn(tokio::time::timeout(FRAME_TIMEOUT, connection));
-    }
+    serve_requests(listener, router).await;
 }
 
 async fn request_status(sampler: &StatusSampler) -> Result<EngineStatus, Failure> {
@@ -82,9 +76,13 @@ async fn check_readiness(
     Err((StatusCode::SERVICE_UNAVAILABLE, problem.to_owned()))
 }
 
-async fn get_metrics(State(sampler): State<StatusSampler>) -> Result<impl IntoResponse, Failure> {
-    let text = encode_metrics(&request_status(&sampler).await?);
-    Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], text))
+fn list_usages(status: &EngineStatus, config: &ExecutorConfig) -> [Usage; 4] {
+    [
+        ("delegations", status.delegation_count as u64, config.capacity.into()),
+        ("value_bytes", status.value_bytes, config.capacity_bytes),
+        ("replica_bytes", status.replica_bytes, config.capacity_bytes),
+        ("client_buffer_bytes", status.buffered_bytes as u64, MAX_BUFFERED_BYTES as u64),
+    ]
 }
 
 fn count_program_faults(status: &EngineStatus) -> Family<[(&'static str, String); 2], Counter> {
@@ -107,7 +105,7 @@ fn count_program_faults(status: &EngineStatus) -> Family<[(&'static str, String)
 }
 
 #[rustfmt::skip]
-fn encode_metrics(status: &EngineStatus) -> String {
+fn collect_metrics(status: &EngineStatus) -> Registry {
     let totals = &status.counters;
     let gauges = [
         ("lease", "The lease's ID, or 0", status.lease.map_or(0, |lease| lease.0) as f64),
@@ -168,7 +166,5 @@ fn encode_metrics(status: &EngineStatus) -> String {
         registry.register(name, help, ConstCounter::new(value));
     }
     registry.register("program_faults", "Faults by program and kind, for an hour after a program's last", count_program_faults(status));
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string accepts every write");
-    text
+    registry
 }

@@ -27,7 +27,8 @@ use std::io;
 use std::sync::Arc;
 
 use leasehold_config::ExecutorConfig;
-use leasehold_net::{Connector, Listener, ListenerLimits};
+use leasehold_metrics::HTTP_LIMITS;
+use leasehold_net::{Connector, Listener};
 use leasehold_protocol::NodeIndex;
 use mio::{Poll, Waker};
 use tokio::signal::unix::{SignalKind, signal};
@@ -45,8 +46,6 @@ use crate::engine::{DEFAULT_TRAINING_BYTES, Engine, EngineConfig, EngineStatus, 
 
 const EVENT_QUEUE_LENGTH: usize = 64;
 const DEFAULT_MAX_RECORDING_BYTES: usize = 256 << 20;
-const HTTP_LIMITS: ListenerLimits =
-    ListenerLimits { max_connections: 64, max_connections_per_host: 16 };
 
 /// Input for the event loop from the other thread.
 enum Event {
@@ -135,7 +134,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
             listener,
             sender.clone(),
             mismatches.clone(),
-            config.chain_id,
+            config.clone(),
         ));
         for kind in [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::user_defined1()]
         {

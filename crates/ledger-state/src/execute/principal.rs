@@ -8,11 +8,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::State;
-
-/// A change of keys sends all of them to every lease.
-const MAX_PRINCIPAL_KEYS: usize = 2048;
-/// A write checks each key against each permission.
-const MAX_PERMISSIONS: usize = 256;
+use crate::fixed_limits::{MAX_PERMISSIONS, MAX_PRINCIPAL_KEYS};
 
 impl State {
     /// Returns the principal as `changes` leave it.

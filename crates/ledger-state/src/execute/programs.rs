@@ -3,9 +3,7 @@
 use leasehold_protocol::{Effect, Error, PrincipalId, ProgramHash, check_limit};
 
 use super::PendingBlock;
-
-/// Each one that is in use costs an executor a compilation and an instance.
-const MAX_PROGRAMS_PER_PRINCIPAL: usize = 256;
+use crate::fixed_limits::MAX_PROGRAMS_PER_PRINCIPAL;
 
 impl PendingBlock {
     /// Deploying a program again changes nothing.

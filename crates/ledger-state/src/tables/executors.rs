@@ -6,6 +6,7 @@
 use leasehold_protocol::{Error, LeaseId, Permission, PrincipalId, check_limit};
 
 use crate::State;
+use crate::fixed_limits::MAX_REGIONS;
 use crate::store::{ByteMap, define_map_set};
 
 define_map_set! {
@@ -21,7 +22,6 @@ define_map_set! {
 
 /// Beyond this many names per possible lease, a new name replaces its principal's least recent one.
 const NAMES_PER_LEASE: usize = 4;
-const MAX_REGIONS: usize = 1024;
 
 /// A name's last registration.
 type Registration = (PrincipalId, LeaseId);
@@ -38,6 +38,10 @@ impl Executors {
     pub fn check_region_count(&self, name: &str) -> Result<(), Error> {
         let region_count = self.regions.len() + usize::from(self.check_region(name).is_err());
         check_limit("the number of regions", region_count, MAX_REGIONS)
+    }
+
+    pub fn count_regions(&self) -> usize {
+        self.regions.len()
     }
 
     pub fn insert_region(&mut self, name: &str) {

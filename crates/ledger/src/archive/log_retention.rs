@@ -17,9 +17,12 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Until every archive has answered, the voter assumes that one has stored nothing.
 pub(crate) fn configure_log_retention(config: &LedgerConfig, consensus: &mut Config) {
     if config.retains_log() {
-        consensus.max_unarchived_log_bytes =
-            config.max_unarchived_log_bytes.unwrap_or(DEFAULT_MAX_UNARCHIVED_LOG_BYTES);
+        consensus.max_unarchived_log_bytes = get_byte_limit(config);
     }
+}
+
+fn get_byte_limit(config: &LedgerConfig) -> u64 {
+    config.max_unarchived_log_bytes.unwrap_or(DEFAULT_MAX_UNARCHIVED_LOG_BYTES)
 }
 
 /// Must be called inside a tokio runtime.
@@ -34,6 +37,9 @@ pub(crate) fn retain_unarchived_log(node: NodeHandle) -> io::Result<()> {
         "Committed log entries that some archive is not known to have stored",
         unarchived_count.clone(),
     );
+    let (retained_bytes, limit) = (Gauge::<i64>::default(), get_byte_limit(node.get_config()));
+    let gauge = retained_bytes.clone();
+    leasehold_metrics::watch_resource("unarchived_log_bytes", move || (gauge.get() as u64, limit));
     let mut archives = Vec::from_iter(clients.into_iter().map(|client| (client, 0)));
     tokio::spawn(async move {
         loop {
@@ -47,8 +53,11 @@ pub(crate) fn retain_unarchived_log(node: NodeHandle) -> io::Result<()> {
             let index =
                 join_all(archives.iter_mut().map(poll)).await.into_iter().min().unwrap_or(0);
             node.0.replication.set_archived_index(index);
-            let commit_index = node.get_consensus_status().commit_index;
-            unarchived_count.set(commit_index.saturating_sub(index) as i64);
+            let status = node.get_consensus_status();
+            unarchived_count.set(status.commit_index.saturating_sub(index) as i64);
+            // The entries after the restart point stay whatever the limit is.
+            let is_retained = index < status.restart_point.position.index;
+            retained_bytes.set(if is_retained { status.log_bytes as i64 } else { 0 });
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     });

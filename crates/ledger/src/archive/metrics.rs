@@ -6,11 +6,25 @@ use std::sync::atomic::Ordering;
 
 use leasehold_archive::recordings::Recordings;
 use leasehold_archive::{Archive, Progress};
+use leasehold_config::LedgerConfig;
+use leasehold_metrics::watch_resource;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
+
+use super::{DEFAULT_MAX_BLOCK_BYTES, DEFAULT_MAX_HISTORY_BYTES};
+
+pub(super) fn watch_byte_limits(archive: &Arc<Archive>, config: &LedgerConfig) {
+    let history_limit = config.max_history_bytes.unwrap_or(DEFAULT_MAX_HISTORY_BYTES);
+    let block_limit = config.max_block_bytes.unwrap_or(DEFAULT_MAX_BLOCK_BYTES);
+    let (history, blocks) = (archive.clone(), archive.clone());
+    watch_resource("history_bytes", move || {
+        (history.get_progress().status.history_bytes, history_limit)
+    });
+    watch_resource("block_bytes", move || (blocks.get_progress().block_bytes, block_limit));
+}
 
 pub(super) struct ArchiveMetrics(pub Arc<Archive>, pub Arc<Recordings>);
 

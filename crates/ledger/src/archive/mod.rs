@@ -70,6 +70,7 @@ impl ArchiveHandle {
         let recordings = RecordingsHandle::start(config, chain_id, report_failure.clone())?;
         let metrics = metrics::ArchiveMetrics(archive.clone(), recordings.recordings.clone());
         registry.register_collector(Box::new(metrics));
+        metrics::watch_byte_limits(&archive, config);
         let peers = peers::create_peers(config, chain_id, Handle::current())?;
         let fetch_height = peers::create_height_fetcher(config, chain_id, Handle::current())?;
         let (archiver, inputs) = Archiver::new(archive.clone(), config.index, fetch_height);
@@ -77,8 +78,9 @@ impl ArchiveHandle {
             archiver.run(peers).context("cannot write the archive").unwrap_or_else(report_failure);
         })?;
         let reader_count = (thread::available_parallelism()?.get() / 2).clamp(2, 16);
-        let [readers, unsent_bytes] =
-            [reader_count, MAX_UNSENT_BYTES].map(|count| Arc::new(Semaphore::new(count)));
+        let readers = Arc::new(Semaphore::new(reader_count));
+        let unsent_bytes =
+            leasehold_metrics::watch_permits("unsent_history_bytes", MAX_UNSENT_BYTES);
         Ok(Some(Self { archive, inputs, recordings, readers, unsent_bytes }))
     }
 

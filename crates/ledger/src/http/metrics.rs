@@ -5,13 +5,12 @@ use std::ops::Add;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use leasehold_ledger_core::{BlockRecord, Class};
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Agreement, EndReason, NodeRole};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -23,7 +22,6 @@ use super::server::Shared;
 use crate::NodeHandle;
 
 const PREFIX: &str = "leasehold_ledger";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const LAG_BUCKETS_S: [f64; 14] =
     [0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, 10.0, 15.0, 20.0, 30.0, 45.0, 60.0, 120.0];
 
@@ -112,14 +110,13 @@ impl Metrics {
 pub(super) async fn get_metrics(State(server): Shared) -> Response {
     let mut gauges = Registry::with_prefix(PREFIX);
     gauges.register_collector(Box::new(Gauges::measure(&server.node)));
+    let mut usages = Vec::new();
     if let Some(state) = server.node.get_state() {
         gauges.register_collector(Box::new(QuotaGauges(state.get_quota_report())));
+        usages.extend(leasehold_ledger_state::list_fixed_limits(&state));
     }
-    let mut body = String::new();
     let registry = server.node.get_registry().lock().expect("no holder of the lock panics");
-    (text::encode_registry(&mut body, &registry).and_then(|()| text::encode(&mut body, &gauges)))
-        .expect("writing to a string succeeds");
-    ([(CONTENT_TYPE, OPEN_METRICS)], body).into_response()
+    leasehold_metrics::encode_metrics(&[&registry, &gauges], &usages)
 }
 
 /// The node's state at one scrape. A gauge that this node cannot know is left out.

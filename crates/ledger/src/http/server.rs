@@ -8,6 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
+use leasehold_metrics::watch_permits;
 use leasehold_protocol::{Answer, Consistency, Error, Height, NodeRole, Query};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -95,10 +96,10 @@ impl Server {
         Ok(Arc::new(Self {
             activity: Mutex::default(),
             metrics: Metrics::register(&node),
-            unsent_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
+            unsent_bytes: watch_permits("unsent_http_bytes", MAX_UNSENT_BYTES),
             watch_events: WatchEvents::default(),
-            unsent_event_bytes: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
-            streams: Arc::new(Semaphore::new(max_streams)),
+            unsent_event_bytes: watch_permits("unsent_event_bytes", MAX_UNSENT_BYTES),
+            streams: watch_permits("http_streams", max_streams),
             large_reads: Semaphore::new(MAX_LARGE_READS),
             node,
         }))

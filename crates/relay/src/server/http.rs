@@ -4,16 +4,14 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
-use leasehold_net::{FRAME_TIMEOUT, Listener};
+use leasehold_metrics::{encode_metrics, serve_requests};
+use leasehold_net::Listener;
 use leasehold_os::read_clock;
 use leasehold_protocol::wire::RelayStatus;
 use leasehold_protocol::{ChainId, Time};
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -22,8 +20,6 @@ use tokio::sync::watch;
 use crate::Hub;
 
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
-const MAX_REQUEST_BYTES: usize = 16 * 1024;
-const METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Samples = State<watch::Receiver<Sample>>;
 type Failure = (StatusCode, &'static str);
@@ -44,7 +40,7 @@ impl Sample {
 }
 
 pub(super) async fn serve_http(
-    mut listener: Listener,
+    listener: Listener,
     samples: watch::Receiver<Sample>,
     chain_id: ChainId,
 ) {
@@ -55,13 +51,7 @@ pub(super) async fn serve_http(
         .route("/healthz", get(async |samples| read_sample(samples).map(|_| "ok\n")))
         .route("/readyz", get(async move |samples| (chain_header, check_readiness(samples))))
         .with_state(samples);
-    let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
-    loop {
-        let stream = TokioIo::new(listener.accept().await.0);
-        let connection = builder.serve_connection(stream, TowerToHyperService::new(router.clone()));
-        tokio::spawn(tokio::time::timeout(FRAME_TIMEOUT, connection));
-    }
+    serve_requests(listener, router).await;
 }
 
 fn read_sample(State(samples): Samples) -> Result<Sample, Failure> {
@@ -92,7 +82,5 @@ async fn get_metrics(samples: Samples) -> Result<impl IntoResponse, Failure> {
     }
     registry.register("refused_spectators", "Spectators that it had no room for", ConstCounter::new(refusal_count));
     registry.register("slow_spectators", "Times that a spectator read too slowly and was opened again", ConstCounter::new(interruption_count));
-    let mut text = String::new();
-    encode(&mut text, &registry).expect("a string accepts every write");
-    Ok(([(header::CONTENT_TYPE, METRICS_TYPE)], text))
+    Ok(encode_metrics(&[&registry], &[]))
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use leasehold_client_core::ConnectionId;
 use leasehold_config::RelayConfig;
+use leasehold_metrics::HTTP_LIMITS;
 use leasehold_net::{
     ConnectionLimiter, Connector, Listener, ListenerLimits, bind_socket, load_client_config,
 };
@@ -35,8 +36,6 @@ const MIN_SHARD_CONNECTIONS: usize = 256;
 const INPUT_QUEUE_LENGTH: usize = 256;
 /// A failed `accept` usually lacks a file descriptor, and would fail again at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const HTTP_LIMITS: ListenerLimits =
-    ListenerLimits { max_connections: 64, max_connections_per_host: 16 };
 
 /// For the hub's thread.
 enum Input {
@@ -142,6 +141,7 @@ async fn accept_connections(
     limiter: ConnectionLimiter,
     workers: Arc<[Worker]>,
 ) {
+    leasehold_metrics::watch_listener("client_connections", &limiter);
     loop {
         let accepted = listener.accept().await;
         let (socket, address) =
