@@ -110,6 +110,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 ## Operations and formats
 
 - [Deployment and operations](deployment.md)
+- [Containers and the Helm chart](containers.md)
 - [What a certificate proves, and who has to trust it](certificates.md)
 - [Listener limits and the cost of TLS](listener-limits.md)
 - [Logs that cannot stop a node](log-output.md)

@@ -11,58 +11,30 @@ source "$(dirname "$0")/guide.sh"
 enter_namespaces "$(realpath "$1")" "${2:-5000}" "${3:-150}"
 binary=$1 match_count=$2 duration_s=$3
 
-query_prometheus() {
-    curl --silent http://127.0.0.1:9090/api/v1/query --data-urlencode "query=$1" |
-        jq --exit-status '.data.result | length > 0' >/dev/null
-}
-
 # Prometheus reaches every node, and finds every metric that an alert rule names.
 check_monitoring() {
+    # No database listens there, so the sink keeps retrying.
+    leasehold sink postgres --url postgres://127.0.0.1/none --http-listen 127.0.0.1:7700 2>sink.log &
+    local sink_pid=$! metric
+    echo '[{ targets: ["127.0.0.1:7700"], labels: { __scheme__: http } }]' >deployment/monitoring/sinks.yml
     promtool check config deployment/monitoring/prometheus.yml
-    prometheus --config.file=deployment/monitoring/prometheus.yml \
-        --web.listen-address=127.0.0.1:9090 &>prometheus.log &
-    local pid=$! deadline_s=$((SECONDS + 60)) metric
-    until query_prometheus 'count(up == 1) == 12'; do
-        ((SECONDS < deadline_s))
-        sleep 0.5
-    done
+    start_prometheus
+    wait_until 60 query_prometheus 'count(up{job="leasehold"} == 1) == 13'
     while read -r metric; do
         query_prometheus "$metric" || { echo "no node exports $metric" >&2 && return 1; }
     done < <(grep -o 'leasehold_[a-z_]*' deployment/monitoring/alerts.yml)
-    kill "$pid"
-}
-
-start_load() {
-    sed "s/^count = .*/count = $match_count/; s/^duration_s = .*/duration_s = $duration_s/" \
-        "$drill_directory/scenario.toml" >scenario.toml
-    leasehold bench scenario.toml --profile deployment/profiles/game/profile.toml \
-        --key-prefix match/ --report report.json &>bench.log &
-    load_pid=$!
-    until grep -q 'the warm-up has ended' bench.log; do
-        kill -0 "$load_pid" || { cat bench.log && return 1; }
-        sleep 0.2
-    done
-    load_end_s=$((SECONDS + duration_s))
-}
-
-check_load() {
-    echo "== [$SECONDS s] The load ends at $load_end_s s"
-    ((SECONDS < load_end_s))
-    wait "$load_pid" || { tail -n 40 bench.log && return 1; }
-    jq --compact-output .measured report.json
+    stop_prometheus
+    kill "$sink_pid"
 }
 
 # Issues certificates/HOST.pem and .key, with serial number $1, as a public authority would.
 issue_public_certificates() {
-    local options=(req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc) host
+    local host
     mkdir -p certificates
-    [[ -e issuer.pem ]] || openssl "${options[@]}" -subj /CN=issuer -keyout issuer.key -out issuer.pem
     cat deployment/nodes/*/host | while read -r host; do
-        openssl "${options[@]}" -CA issuer.pem -CAkey issuer.key -set_serial "$1" -subj "/CN=$host" \
-            -addext "subjectAltName=DNS:$host" -addext basicConstraints=CA:false \
-            -keyout "certificates/$host.key" -out "certificates/$host.pem"
+        create_certificate "$host" "$1" "certificates/$host"
     done
-} 2>>openssl.log
+}
 
 # Waits until each kind of client port serves the public certificate with serial number $1.
 check_public_certificates() {
@@ -91,7 +63,7 @@ follow_section "Replace the certificate authority"
 follow_section "Restart every node"
 cp -a deployment/profiles second-profiles
 
-start_load
+start_load "$drill_directory/scenario.toml" "$match_count" "$duration_s"
 follow_section "Prepare a host for maintenance"
 for _ in 2 3; do
     follow_section "Replace the certificate authority"

@@ -1,10 +1,12 @@
 # shellcheck shell=bash
-# Runs the sections of docs/operations.md on simulated hosts.
+# Runs the sections of a page in docs/ on simulated hosts.
 
 drill_directory=$(dirname "$(realpath "$0")")
-host_count=0
+host_count=0 guide_page=operations.md
 # shellcheck source=tests/operations/hosts.sh
 source "$drill_directory/hosts.sh"
+# shellcheck source=tests/operations/checks.sh
+source "$drill_directory/checks.sh"
 
 # Runs the calling script again with these arguments, in a scratch directory and in namespaces with
 # which every process, mount and link ends. Returns only in that second run.
@@ -30,7 +32,7 @@ extract_code() {
         $0 == "```" { in_block = 0 }
         in_block { print; found = 1 }
         in_section && $0 == fence { in_block = 1 }
-        END { exit !found }' "$drill_directory/../../docs/operations.md"
+        END { exit !found }' "$drill_directory/../../docs/$guide_page"
 }
 
 follow_section() {

@@ -67,6 +67,9 @@ enum Command {
         #[arg(long)]
         time_limit: bool,
     },
+    /// Wait, for an init container of the image, which has no other program.
+    #[command(hide = true)]
+    Sleep { duration: humantime::Duration },
     #[command(flatten)]
     Client(client::ClientCommand),
     #[command(flatten)]
@@ -99,6 +102,10 @@ fn main() -> ExitCode {
         Command::Ledger(arguments) => node::run_ledger(arguments),
         Command::Executor(arguments) => node::run_executor(arguments),
         Command::Relay(arguments) => node::run_relay(arguments),
+        Command::Sleep { duration } => {
+            std::thread::sleep(duration.into());
+            Ok(())
+        }
         Command::Operator(command) => operator::run_operator_command(command),
         Command::Sink(command) => sink::run_sink(command),
         Command::Bench(arguments) => bench::run_bench(arguments),

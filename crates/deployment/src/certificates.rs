@@ -72,6 +72,24 @@ impl CertificateAuthority {
         directory: &Path,
         name: &str,
     ) -> Result<TlsFiles> {
+        let (certificate, key) = self.create_certificate(identity, host)?;
+        let files = TlsFiles {
+            ca: self.certificate_path.clone(),
+            certificate: directory.join(format!("{name}.pem")),
+            key: directory.join(format!("{name}.key")),
+            public: None,
+        };
+        write_file(&files.key, key.as_bytes(), PRIVATE_FILE_MODE)?;
+        write_file(&files.certificate, certificate.as_bytes(), PUBLIC_FILE_MODE)?;
+        Ok(files)
+    }
+
+    /// Returns a certificate and its new key, in PEM.
+    pub fn create_certificate(
+        &self,
+        identity: NodeIdentity,
+        host: &str,
+    ) -> Result<(String, String)> {
         let host = host.trim_end_matches('.').to_owned();
         let mut names = vec![host, identity.to_dns_name()];
         if let NodeIdentity::Ledger(_) = identity {
@@ -86,15 +104,7 @@ impl CertificateAuthority {
         parameters.extended_key_usages = KEY_PURPOSES.into();
         let key = KeyPair::generate()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
-        let files = TlsFiles {
-            ca: self.certificate_path.clone(),
-            certificate: directory.join(format!("{name}.pem")),
-            key: directory.join(format!("{name}.key")),
-            public: None,
-        };
-        write_file(&files.key, key.serialize_pem().as_bytes(), PRIVATE_FILE_MODE)?;
-        write_file(&files.certificate, certificate.pem().as_bytes(), PUBLIC_FILE_MODE)?;
-        Ok(files)
+        Ok((certificate.pem(), key.serialize_pem()))
     }
 }
 

@@ -29,11 +29,14 @@ pub struct Generator<'a> {
 
 impl Generator<'_> {
     pub fn write_files(&self) -> Result<()> {
+        self.write_profiles()?;
+        self.write_monitoring()?;
+        if let Some(cluster) = &self.hosts.kubernetes {
+            return self.write_kubernetes_files(cluster);
+        }
         self.hosts.list_ledgers().try_for_each(|ledger| self.write_ledger(&ledger))?;
         self.hosts.executors.iter().try_for_each(|executor| self.write_executor(executor))?;
         self.hosts.relays.iter().try_for_each(|relay| self.write_relay(relay))?;
-        self.write_profiles()?;
-        self.write_monitoring()?;
         crate::proxy::write_proxy_files(self)?;
         Ok(write_file(&self.directory.join("manage"), templates::MANAGE_SCRIPT.as_bytes(), 0o755)?)
     }
@@ -261,6 +264,6 @@ fn write_authorities(directory: &Path, pem: &str) -> Result<PathBuf> {
     Ok("ca.pem".into())
 }
 
-fn write_text(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
     Ok(write_file(path, text.as_bytes(), PUBLIC_FILE_MODE)?)
 }

@@ -25,6 +25,7 @@ const MAX_NAME_BYTES: usize = 64;
 pub struct HostList {
     #[serde(rename = "version")]
     _version: u32,
+    #[serde(default)]
     pub voters: Vec<Voter>,
     #[serde(default, rename = "replica")]
     pub replicas: Vec<Replica>,
@@ -49,6 +50,7 @@ pub struct HostList {
     pub applications: Vec<Application>,
     #[serde(default)]
     pub network: Network,
+    pub kubernetes: Option<crate::kubernetes::Kubernetes>,
     pub proxy: Option<crate::proxy::Proxy>,
     /// The issuer of the operator's own certificates. With it, nodes serve those to clients.
     pub public_ca: Option<PathBuf>,
@@ -127,7 +129,7 @@ pub struct Application {
     pub prefixes: Vec<String>,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
     pub listen: IpAddr,
@@ -156,7 +158,7 @@ impl Default for Network {
     }
 }
 
-fn get_default_capacity() -> std::num::NonZeroU32 {
+pub(crate) fn get_default_capacity() -> std::num::NonZeroU32 {
     DEFAULT_EXECUTOR_CAPACITY.try_into().expect("the default is not 0")
 }
 
@@ -188,6 +190,7 @@ impl HostList {
             if hosts.history_retention == Some(Duration::ZERO) {
                 return Err(InvalidKey::new("history_retention", "it must not be 0"));
             }
+            hosts.list_pods_as_hosts()?;
             hosts.trim_labels()?;
             hosts.check_hosts()?;
             hosts.check_names()?;

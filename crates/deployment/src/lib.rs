@@ -9,6 +9,7 @@ mod certificates;
 mod constraints;
 mod generator;
 mod host_list;
+mod kubernetes;
 mod last_principals;
 mod principal_log;
 mod principals;

@@ -51,6 +51,10 @@ impl HostList {
         Ok(())
     }
 
+    pub(crate) fn find_proxy_url(&self) -> Option<Url> {
+        Url::parse(&self.proxy.as_ref()?.url).ok()
+    }
+
     pub(crate) fn list_trusted_proxies(&self) -> Vec<IpNet> {
         self.proxy.iter().flat_map(|proxy| proxy.trusted_proxies.clone()).collect()
     }

@@ -92,6 +92,29 @@ WantedBy=multi-user.target
 }
 
 pub fn render_prometheus_config(hosts: &HostList) -> String {
+    let jobs = match &hosts.kubernetes {
+        Some(cluster) => crate::kubernetes::render_scrape_configs(cluster),
+        None => render_static_job(hosts),
+    };
+    format!(
+        "global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+rule_files: [alerts.yml]
+scrape_configs:
+{jobs}  - job_name: leasehold-sink
+    scheme: https
+    tls_config: {{ ca_file: ca.pem }}
+    file_sd_configs: [{{ files: [\"sink*.yml\"] }}]
+    relabel_configs:
+      - {{ source_labels: [__address__], target_label: node }}
+      - {{ target_label: job, replacement: leasehold }}
+      - {{ target_label: kind, replacement: sink }}
+"
+    )
+}
+
+fn render_static_job(hosts: &HostList) -> String {
     let render_target = |name: &str, role: &str, host: &str, port: u16| {
         let address = join_address(host, port);
         format!(
@@ -120,12 +143,7 @@ pub fn render_prometheus_config(hosts: &HostList) -> String {
         );
     }
     format!(
-        "global:
-  scrape_interval: 5s
-  evaluation_interval: 5s
-rule_files: [alerts.yml]
-scrape_configs:
-  - job_name: leasehold
+        "  - job_name: leasehold
     scheme: https
     # Otherwise a target's `kind` would replace a metric's own, which the rules need.
     honor_labels: true

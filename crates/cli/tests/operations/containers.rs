@@ -1,4 +1,4 @@
-//! The settings with which nodes run under an orchestrator. `tests/containers` runs the Helm chart.
+//! The settings with which nodes run under an orchestrator. `tests/operations/kubernetes.sh` runs the Helm chart.
 
 use std::fs;
 use std::thread::sleep;
@@ -125,5 +125,39 @@ fn ends_a_drain_without_a_ledger_at_its_stop_timeout() -> Result<()> {
     assert!(!deployment.processes[5].wait()?.success());
     let log = fs::read_to_string(deployment.get_path().join("games.log"))?;
     assert!(log.contains("exceeded stop_timeout (2s); 1 delegations"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn writes_values_without_a_secret_and_refuses_what_the_chart_decides() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path();
+    let write_hosts = |text| fs::write(path.join("hosts.toml"), format!("version = 1\n{text}"));
+    for (text, expected) in [
+        ("voters = ['a']\n[kubernetes]", "line 2, key `voters`: with [kubernetes]"),
+        ("history_retention = '1d'\n[kubernetes]", "key `history_retention`"),
+        ("[kubernetes]\n[network]\nhttp_port = 1", "key `network`"),
+        ("[kubernetes]\nrelease = 'Game'", "key `kubernetes.release`"),
+        ("[kubernetes]\nnamespace = 'a\"b'", "key `kubernetes.namespace`"),
+        ("[kubernetes]\ncluster_domain = 'a..b'", "key `kubernetes.cluster_domain`"),
+        ("", "key `voters`: expected 5 hosts"),
+    ] {
+        write_hosts(text)?;
+        assert_failure(path, "init", expected);
+    }
+    write_hosts("[kubernetes]\nrelease = 'eu'\narchive_count = 0")?;
+    let generate_values = || {
+        assert!(!run_leasehold(path, "init").unwrap().contains("no longer"));
+        fs::read_to_string(path.join("deployment/kubernetes/values.yaml")).unwrap()
+    };
+    let values = generate_values();
+    // Otherwise each run would restart every pod.
+    assert_eq!(generate_values(), values);
+    let key = fs::read_to_string(path.join("deployment/nodes/eu-executor/signing.key"))?;
+    let secrets =
+        leasehold_net::read_private_file(&path.join("deployment/kubernetes/secrets.yaml"))?;
+    for secret in [key.trim(), "PRIVATE KEY"] {
+        assert!(secrets.contains(secret) && !values.contains(secret));
+    }
     Ok(())
 }
