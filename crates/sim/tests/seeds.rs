@@ -14,6 +14,13 @@ fn keeps_every_promise_and_reaches_every_fault() {
 }
 
 #[test]
+fn keeps_every_promise_behind_a_load_balancer() {
+    let report = run_seeds(0..6, 2, 1, &RunOptions { balancer: true, ..RunOptions::default() });
+    assert_eq!(report.failures, []);
+    assert!(report.counters["client.relayed"] > 1000);
+}
+
+#[test]
 fn repeats_a_run_exactly() {
     let options = RunOptions::default();
     for seed in 0..4 {

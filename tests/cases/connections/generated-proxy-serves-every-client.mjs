@@ -124,13 +124,24 @@ async function checkCommands() {
     `leasehold backup now.backup && leasehold backup past.backup --height ${status.height}`,
   );
   await runCommand("leasehold upgrade status");
-  for (const path of [
-    "/",
-    "/dashboard.js",
-    "/v1/records/history?key=wallet/total",
-    "/v1/changes/records",
-  ])
+  for (const path of ["/v1/records/history?key=wallet/total", "/v1/changes/records"])
     await runCommand(`curl -sSf --cacert issuer.pem '${PROXY_URL}${path}'`);
+}
+
+async function checkDashboard() {
+  const options = "--headless --no-sandbox --ignore-certificate-errors --user-data-dir=dashboard";
+  const command = `${process.env.CHROMIUM ?? "chromium"} ${options} --virtual-time-budget=3000 --dump-dom`;
+  assert.match(await runCommand(`${command} ${PROXY_URL}`), /id="leader"[^>]*>ledger-\d/);
+}
+
+/** An `EventSource` would stop for good at the proxy's 502. */
+async function checkStreamWithoutArchives() {
+  await signalNode("archive-2", "KILL");
+  const curl = `curl -si --cacert issuer.pem ${PROXY_URL}/v1/changes/watch`;
+  assert.match(await runCommand(curl), /^HTTP\/1.1 502/);
+  const response = await runCommand(`${curl} -H 'Accept: text/event-stream'`);
+  for (const text of ["200 OK", "Type: text/event-stream", "Allow-Origin: *", "retry: 1000"])
+    assert.ok(response.includes(text), response);
 }
 
 async function runFaults() {
@@ -140,6 +151,7 @@ async function runFaults() {
   await waitForStandby();
   await runRound("healthy");
   await checkCommands();
+  await checkDashboard();
 
   const { leader, relays } = await readJson("leasehold status");
   const relay = relays.find((relay) => relay.spectator_count > 1).name;
@@ -158,6 +170,7 @@ async function runFaults() {
   await disconnectHost((await readJson("leasehold status")).leader);
   await runRound("after the loss of the next leader's host");
   await game.finish();
+  await checkStreamWithoutArchives();
   assert.equal(countBypassPackets(), 0);
 }
 

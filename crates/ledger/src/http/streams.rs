@@ -43,7 +43,7 @@ const STREAM_HEADERS: [(HeaderName, &str); 3] = [
 ];
 /// A stream without events, as in an outage, sends a comment this often. Proxies end a silent
 /// response after 30 s or more.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Random, so that the clients of a restarted node do not all return at once.
 const RECONNECT_MS: Range<u32> = 500..1500;
 
