@@ -32,6 +32,7 @@ The first real run panicked: discovered archives were added to the nodes for req
 - It verifies one name for a whole pool, so ledger certificates got a common one.
 - `proxy_next_upstream http_503` would let a client that provokes 503 mark every node as failed. `non_idempotent` could turn a pending transaction into a refusal. Neither is set.
 - With its default `fail_timeout`, writes resumed 14 s after all voters had restarted, against 0.3 s directly. `init` sets 1 s.
+- An event stream whose node lost its host stayed silent for the default read timeout of 60 s, which exceeds the retained blocks. One run in five showed it. `init` sets 5 s for streams.
 - Version 1.22 offers no TLS 1.3 by default, in either direction. Clients therefore accept 1.2, and nodes still do not.
 - The public authorities are compiled in. Reading the system's would need Apple's frameworks at link time.
 

@@ -149,9 +149,10 @@ fn render_nginx_config(hosts: &HostList, url: &Url) -> Result<String> {
     add_pool("leasehold_ledger", &[LedgerKind::Voter, LedgerKind::Replica])?;
     if !hosts.archives.is_empty() {
         add_pool("leasehold_archives", &[LedgerKind::Archive])?;
-        for path in ["/v1/changes", "/v1/records/history"] {
+        let stream = ("/v1/changes/watch", " proxy_read_timeout 5s;");
+        for (path, settings) in [("/v1/changes", ""), stream, ("/v1/records/history", "")] {
             let target = format!("https://leasehold_archives{path}");
-            writeln!(locations, "    location {base}{path} {{ proxy_pass {target}; }}")?;
+            writeln!(locations, "    location {base}{path} {{ proxy_pass {target};{settings} }}")?;
         }
     }
     let routes = (hosts.list_archive_routes().chain(hosts.list_relay_routes()))

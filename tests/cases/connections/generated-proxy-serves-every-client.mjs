@@ -48,10 +48,15 @@ async function startClients() {
   await evaluate(async (token) => {
     globalThis.spectator = await client.join(token, { subscribe: true });
   }, game.issueObserverToken());
-  await evaluate((url) => {
-    globalThis.events = "";
-    const source = new EventSource(`${url}/v1/records/watch?prefix=wallet/`);
-    source.addEventListener("block", ({ data }) => (globalThis.events += data));
+  // The proxy deals consecutive requests to the voters in turn, so every fault hits a stream.
+  await evaluate(async (url) => {
+    globalThis.streams = [];
+    for (let index = 0; index < 5; index++) {
+      const source = new EventSource(`${url}/v1/records/watch?prefix=wallet/`);
+      globalThis.streams[index] = "";
+      source.addEventListener("block", ({ data }) => (globalThis.streams[index] += data));
+      await new Promise((resolve) => source.addEventListener("open", resolve));
+    }
   }, PROXY_URL);
   const feed = owner.followChanges("wallet/", await owner.getHeight());
   let count = 0;
@@ -94,7 +99,8 @@ async function startClients() {
       "the page's spectator": async () =>
         (await evaluate(() => Number(globalThis.spectator.state.getInteger("match/page")))) ===
         count,
-      "the page's event stream": () => evaluate((key) => globalThis.events.includes(key), key),
+      "the page's event streams": () =>
+        evaluate((key) => globalThis.streams.every((text) => text.includes(key)), key),
       "the feed": async () =>
         (await feed.next()).value.changes.some((change) => change.key === key),
       "the Rust history": async () => (await runRust(`history ${key} -`)).startsWith(key),

@@ -13,7 +13,7 @@ await runCase(async () => {
   await startNginx(cluster, `location / { proxy_pass http://voters; ${WEBSOCKET_SETTINGS} }`);
   const options = { timeoutMs: 90_000, ...(!isControl && { ledgerUrls: [PROXY_URL] }) };
   const violations = [];
-  const startTimes = [];
+  const startTimes = Array(CLIENT_COUNT).fill(performance.now());
   let [isRunning, worstMs] = [true, 0];
   const sampler = setInterval(() => {
     worstMs = Math.max(worstMs, Math.round(performance.now() - Math.min(...startTimes)));
