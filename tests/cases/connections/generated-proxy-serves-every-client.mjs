@@ -1,5 +1,5 @@
 // Clients can reach only port 443 of nginx, which has the configuration of `leasehold init`, TLS and a subpath.
-// The Rust SDK, the command line, Node and Chromium have one URL. They must read, write, play, observe and read history,
+// The Rust SDK, the command line, Node and Chromium have one URL. They must read, write, play, observe, and read history and recordings,
 // while a leader, an archive, a relay and an executor fail, and while an executor drains. It takes 1.5 minutes.
 /* global EventSource, client -- Defined in the page. */
 import assert from "node:assert/strict";
@@ -32,10 +32,18 @@ const TIMEOUT_MS = 20_000;
 const KEYS = ["match/node", "match/rust", "match/page"];
 const getHostName = (executor) => executor.replace(/-\d+$/, "");
 
+/** Runs in the page. */
+async function readRecordedCount(token) {
+  let count;
+  for await (const { state } of client.readRecording("", { token }))
+    count = state.getInteger("match/page");
+  return Number(count);
+}
+
 /** Returns a function that makes every client do everything once, and checks what all of them then see. */
 async function startClients() {
   const owner = await connect(getProfilePath("game"));
-  const game = await owner.delegate("match", { keys: KEYS, standby: true });
+  const game = await owner.delegate("match", { keys: KEYS, standby: true, record: true });
   const issueToken = (slot) =>
     game.issueToken(slot, { rules: [{ allow: "increase", keys: KEYS }] });
   const runRust = await startAdapter({ after() {} }, "rust", getProfilePath("game"));
@@ -59,6 +67,7 @@ async function startClients() {
     }
   }, PROXY_URL);
   const feed = owner.followChanges("wallet/", await owner.getHeight());
+  const delayed = await owner.join(game.issueObserverToken({ delayMs: 500 }), { subscribe: true });
   let count = 0;
 
   async function runRound(name) {
@@ -94,6 +103,11 @@ async function startClients() {
     const checks = {
       "the Node spectator": () =>
         KEYS.every((key) => spectator.state.getInteger(key) === BigInt(count)),
+      "the delayed spectator": () => delayed.state.getInteger("match/node") === BigInt(count),
+      "the Rust recording": async () =>
+        (await runRust("recording match")).includes(`match/rust=${hex}`),
+      "the page's recording": async () =>
+        (await evaluate(readRecordedCount, game.issueObserverToken())) === count,
       "the Rust spectator": async () =>
         (await runRust("state spectator")).endsWith(`${hex} ${hex} ${hex}`),
       "the page's spectator": async () =>
@@ -120,7 +134,7 @@ async function checkCommands() {
     [status.nodes, status.relays].map((nodes) => nodes.filter((node) => node.reachable).length),
     [7, 2],
   );
-  assert.equal(status.relays[0].spectator_count + status.relays[1].spectator_count, 3);
+  assert.equal(status.relays[0].spectator_count + status.relays[1].spectator_count, 4);
   const target = status.leader === "ledger-1" ? "ledger-2" : "ledger-1";
   assert.match(
     await runCommand(`leasehold transfer-leadership --to ${target}`),

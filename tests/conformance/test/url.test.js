@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { DevCluster } from "@leasehold/client/node";
 import { BINARY, SDKS, startAdapter } from "../adapters.js";
 
@@ -16,16 +17,17 @@ await writeFile(profilePath, `${profile.replace(/^\w+ = \[[^\]]*\]/gm, "")}url =
 
 describe("with one URL", { concurrency: 3, timeout: 120_000 }, () => {
   for (const sdk of SDKS)
-    test(`${sdk} writes, plays, observes and reads history`, async (context) => {
+    test(`${sdk} writes, plays, observes, and reads history and a recording`, async (context) => {
       const run = await startAdapter(context, sdk, profilePath);
       const key = `${sdk}/score`;
       await run(`write put:${key}:a`);
-      await run(`delegate game ${sdk} ${key} subscribe`);
+      await run(`delegate game ${sdk} ${key} record`);
       await run(`join spectator ${await run("observer_token game")}`);
       await run(`apply game put:${key}:b`);
       assert.equal(await run("event spectator update"), `0 ${key}`);
       await run("finish game done");
       assert.equal(await run(`read ${key}`), "62");
       assert.match(await run(`history ${key} -`), new RegExp(`^${key}:61:`));
+      while (!(await run(`recording ${sdk}`)).includes(`${key}=62`)) await sleep(100);
     });
 });

@@ -211,15 +211,20 @@ pub(super) async fn respond_with_events(
     let mut events = events.boxed();
     // A gap at the start becomes the response's status, which stops an `EventSource` for good.
     let first_event = events.next().now_or_never().flatten().transpose()?;
+    // A large event has several chunks, and a comment between those would corrupt it.
+    let is_event_end = |chunk: &Bytes| chunk.ends_with(b"\n\n");
+    let may_comment = first_event.as_ref().is_none_or(is_event_end);
     // With this ID, a client that is disconnected before its first event still skips nothing.
     let start = [Some(format!("id: {start_id}\n\n").into()), first_event];
-    let rest = stream::unfold(Some((events, permit)), async |state| {
-        let (mut events, permit) = state?;
-        let Ok(event) = tokio::time::timeout(KEEPALIVE_INTERVAL, events.next()).await else {
-            return Some((Bytes::from_static(b":\n\n"), Some((events, permit))));
+    let rest = stream::unfold(Some((events, permit, may_comment)), move |state| async move {
+        let (mut events, permit, may_comment) = state?;
+        let event = tokio::select! {
+            biased;
+            event = events.next() => event?,
+            () = tokio::time::sleep(KEEPALIVE_INTERVAL), if may_comment => Ok(":\n\n".into()),
         };
-        Some(match event? {
-            Ok(event) => (event, Some((events, permit))),
+        Some(match event {
+            Ok(event) => (event.clone(), Some((events, permit, is_event_end(&event)))),
             Err(ApiError { detail, .. }) => {
                 let mut event = Vec::new();
                 append_event(&mut event, "error", None, &ErrorResponse { error: detail });
