@@ -210,6 +210,8 @@ class Adapter:
                 return [game.issue_token(int(slot), may_send=True)]
             case ["observer_token"]:
                 return [game.issue_observer_token()]
+            case ["observer_token", delay_ms]:
+                return [game.issue_observer_token(delay_s=int(delay_ms) / 1000)]
             case ["send", text, "observers"]:
                 await game.send_message(text, slots=[], observers=True)
             case ["send", text, *slots]:

@@ -163,7 +163,9 @@ const HANDLE_COMMANDS = {
   },
   connected: ({ game }) => [...game.connectedSlots].toSorted(),
   leave: ({ game }) => game.close(),
-  observer_token: ({ game }) => [game.issueObserverToken()],
+  observer_token: ({ game }, delayMs = 0) => [
+    game.issueObserverToken({ delayMs: Number(delayMs) }),
+  ],
   async event({ events }, type) {
     let event;
     do [event] = (await events.next()).value;

@@ -276,6 +276,11 @@ impl Handle {
             }
             ("leave", []) => game.detach(),
             ("observer_token", []) => return game.issue_observer_token(Duration::from_secs(3600)),
+            ("observer_token", [delay_ms]) => {
+                let delay =
+                    Duration::from_millis(delay_ms.parse().expect("DELAY_MS is an integer"));
+                return game.issue_delayed_token(delay, Duration::from_secs(3600));
+            }
             ("event", [event_type]) => loop {
                 if let Some(text) = describe_event(event_type, self.take_event().await?) {
                     return Ok(text);

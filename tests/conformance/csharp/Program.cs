@@ -163,6 +163,8 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
             return "";
         case ["observer_token"]:
             return game.IssueObserverToken();
+        case ["observer_token", var delayMs]:
+            return game.IssueObserverToken(delay: TimeSpan.FromMilliseconds(int.Parse(delayMs)));
         case ["event", var type]:
             // This polls, as a game's main loop does.
             while (true)

@@ -440,6 +440,7 @@ describe("with two archives", { timeout: 300_000 }, () => {
       await run("event game ended");
       await run("resume game");
       const token = await run("observer_token game");
+      const delayedToken = await run("observer_token game 600000");
       await run("finish game won put:late:c delete:score");
       const expected = [
         "0:-:-:0:score,é:score=-,é=61",
@@ -454,6 +455,7 @@ describe("with two archives", { timeout: 300_000 }, () => {
         assert.equal(await guest(`recording match ${token}`), expected);
         archived.cluster.signalNode(archive, "SIGCONT");
       }
+      assert.equal(await guest(`recording match ${delayedToken}`), "");
       await assert.rejects(guest("recording match"), { code: "unauthorized" });
       await assert.rejects(run("recording other"), { code: "not_found" });
 
