@@ -36,6 +36,12 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A hand-back of 50 scattered records takes 0.3 ms of the cleanup, which no quota of time bounds. So 1,400 starts and ends a second stretch the blocks, and a restart then replays for over 15 s ([figures](prefetching.md#results)).
 - Not measured: 500 million records, `million-players`, a day at full scale, and `leasehold-large-state` above 3 million records or on a quiet host.
 
+## Containers
+
+- No real pod has run, so neither have a kubelet's volumes and `exec`, the seccomp profile, the memory limits, a load balancer, an Ingress controller, IPv6 or the image `nginx:1.28`. No test moves the chart to another release of the image.
+- An executor whose grace period ends during a ledger outage rolls back its matches without a standby. [Saving them to a volume](containers.md) is not built.
+- The chart has no read replicas and no sink, and reaches all relays under one name, so `status`, the dashboard and `upgrade status` show one of them.
+
 ## Archives
 
 - A corrupt block in the last segment ends the history there, and is not logged as corruption.
@@ -58,7 +64,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - During an outage of the ledger or of all archives, every spectator tries all relays once a second. That load is not measured.
 - A relay serves a delayed token only while the ledger retains the match's name. Delayed spectators have run only up to 2,000, without slow links or a restore.
 - A relay reads all principals once per block. Its reads of the state are limited per connection, and not per token.
-- A delivery's cost is measured only without TLS and WebSocket. No test has a relay in C or C#, in a rolling upgrade, or with an expired checkpoint.
+- A delivery's cost is measured only without TLS and WebSocket. No test has a relay in C or C#, or with an expired checkpoint.
 
 ## Leads
 

@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "Delegations were reverted ({{ $labels.reason }})."
 
+      # An application may also end its matches in this way.
+      - alert: LeaseholdDelegationsExpired
+        expr: max by (job, cause) (increase(leasehold_ledger_expiries_total[5m])) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "A deadline ended delegations ({{ $labels.cause }})."
+
       - alert: LeaseholdDelegationsUnprotected
         expr: max by (job) (leasehold_ledger_unprotected_delegations and on (job, instance) leasehold:leader) > 0
         for: 1m

@@ -242,6 +242,8 @@ tests:
       - { series: 'leasehold_executor_applied_transactions_total{job="healthy"}', values: 0+9000x130 }
       - { series: 'leasehold_executor_overloaded_transactions_total{job="executor"}', values: 0+200x130 }
       - { series: 'leasehold_executor_applied_transactions_total{job="executor"}', values: 0+9000x130 }
+      - { series: 'leasehold_ledger_expiries_total{job="healthy", cause="timed_out"}', values: 4x130 }
+      - { series: 'leasehold_ledger_expiries_total{job="expiring", cause="timed_out"}', values: 0x100 1x30 }
       - { series: 'leasehold_ledger_height{job="sinks"}', values: 1000+12x130 }
       - { series: 'leasehold_sink_height{job="sinks", node="a", table="healthy"}', values: 990+12x130 }
       - { series: 'leasehold_sink_height{job="sinks", node="b", table="healthy"}', values: 0x130 }
@@ -257,6 +259,7 @@ tests:
           - { labels: '{alertname="LeaseholdConnectionsRefused", node="refusing"}', value: 1 }
           - { labels: '{alertname="LeaseholdRequestsRefused", job="ledger"}', value: 1 }
           - { labels: '{alertname="LeaseholdRequestsRefused", job="executor"}', value: 1 }
+          - { labels: '{alertname="LeaseholdDelegationsExpired", job="expiring"}', value: 1 }
           - { labels: '{alertname="LeaseholdSinkBehind", job="sinks", table="stalled"}', value: 1 }
 
   # One disk gains 12% an hour, one 0.6%, and one is still mostly empty.

@@ -45,6 +45,13 @@ pub struct Revert {
     pub delegation_count: u64,
 }
 
+/// The names whose outcome is due to a deadline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Expiries {
+    pub timed_out_count: u64,
+    pub not_resumed_count: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct EffectLog {
     pub reverts: Vec<Revert>,
@@ -53,6 +60,7 @@ pub(crate) struct EffectLog {
     pub switched_groups: Vec<GroupInfo>,
     pub reassigned_count: u64,
     pub recovered_count: u64,
+    pub expiries: Expiries,
     pub checkpoint_count: u32,
     pub commit_lag_ms: u32,
     pub transactions: Vec<IncludedTransaction>,
@@ -233,6 +241,10 @@ impl BlockEffects {
 
     pub fn get_recovered_count(&self) -> u64 {
         self.log.recovered_count
+    }
+
+    pub fn get_expiries(&self) -> Expiries {
+        self.log.expiries
     }
 
     pub fn get_checkpoint_count(&self) -> u32 {

@@ -44,7 +44,7 @@ mod watches;
 
 pub use changes::SettledView;
 pub use copy_quotas::CopyQuotas;
-pub use effects::{BlockEffects, IncludedTransaction, Revert};
+pub use effects::{BlockEffects, Expiries, IncludedTransaction, Revert};
 pub use execute::{BlockPrefix, PendingBlock, ReadSet, Revoke, RevokeAuthor};
 pub use fixed_limits::list_fixed_limits;
 pub use import::check_import;

@@ -54,6 +54,8 @@ pub struct RecordingSettings {
 #[derive(Default)]
 pub struct RecordingCounters {
     pub byte_count: AtomicU64,
+    /// Of the owner that has the most.
+    pub max_owner_bytes: AtomicU64,
     /// The times that a limit has removed a recording, or the past of a live one.
     pub eviction_count: AtomicU64,
     pub copied_chunk_count: AtomicU64,

@@ -213,6 +213,7 @@ impl Writer {
     /// live ones in turn.
     fn evict_recordings(&mut self, batch: &mut Batch<'_>) -> io::Result<()> {
         let (max_bytes, mut total_bytes) = (self.recordings.settings.max_bytes_per_owner, 0);
+        let mut max_owner_bytes = 0;
         for entry in batch.view.iterate_index(USAGE_TABLE, &[], &[u64::MAX]) {
             let (_, id) = entry?;
             let owner = PrincipalId(id as u32);
@@ -232,8 +233,11 @@ impl Writer {
                     }
                 }
             }
-            total_bytes += batch.read_owner_bytes(owner)?;
+            let owner_bytes = batch.read_owner_bytes(owner)?;
+            total_bytes += owner_bytes;
+            max_owner_bytes = max_owner_bytes.max(owner_bytes);
         }
+        self.recordings.counters.max_owner_bytes.store(max_owner_bytes, Ordering::Relaxed);
         self.recordings.counters.byte_count.store(total_bytes, Ordering::Relaxed);
         Ok(())
     }

@@ -61,7 +61,7 @@ fn exports_every_metric_of_an_alert_and_every_documented_resource() -> Result<()
     let options = ["--tls", "--archives", "1", "--relays", "1"];
     let dev = DevProcess::start_with_options(directory.path(), &options);
     let connector = Profile::load(&directory.path().join("client.toml"))?.create_connector()?;
-    for command in ["put key value", "delegate key"] {
+    for command in ["put key value", "delegate key --record", "delegate other --duration 1s"] {
         run_leasehold(directory.path(), &format!("{command} --profile client.toml")).unwrap();
     }
     // The database's socket does not exist, so the sink keeps retrying.
@@ -98,6 +98,14 @@ fn exports_every_metric_of_an_alert_and_every_documented_resource() -> Result<()
                 && expected_use.contains(&find_usage(&metrics, resource)[0])
         });
         assert_documented_resources(&metrics, processes);
+        if processes.contains(&"Archive") {
+            wait_until(|| {
+                metrics = fetch_metrics(&connector, address).unwrap();
+                let series = "leasehold_ledger_expiries_total{cause=\"timed_out\"}";
+                find_value(&metrics, series) == Some(1.0)
+                    && find_usage(&metrics, "owner_recording_bytes")[0] > 0.0
+            });
+        }
         for certificate in ["authority", "node"] {
             let series =
                 format!("leasehold_certificate_expiry_seconds{{certificate=\"{certificate}\"}}");

@@ -76,11 +76,17 @@ async fn check_readiness(
     Err((StatusCode::SERVICE_UNAVAILABLE, problem.to_owned()))
 }
 
-fn list_usages(status: &EngineStatus, config: &ExecutorConfig) -> [Usage; 4] {
+fn list_usages(status: &EngineStatus, config: &ExecutorConfig) -> [Usage; 5] {
+    let recording_limit = config.max_recording_bytes.unwrap_or(super::DEFAULT_MAX_RECORDING_BYTES);
     [
         ("delegations", status.delegation_count as u64, config.capacity.into()),
         ("value_bytes", status.value_bytes, config.capacity_bytes),
         ("replica_bytes", status.replica_bytes, config.capacity_bytes),
+        (
+            "unarchived_recording_bytes",
+            status.recordings.unarchived_bytes as u64,
+            recording_limit as u64,
+        ),
         ("client_buffer_bytes", status.buffered_bytes as u64, MAX_BUFFERED_BYTES as u64),
     ]
 }

@@ -307,6 +307,13 @@ impl PendingBlock {
             return;
         };
         self.state.append_outcome(row, outcome);
+        match outcome {
+            Outcome::TimedOut => self.log.expiries.timed_out_count += 1,
+            Outcome::Abandoned(AbandonCause::NotResumed) => {
+                self.log.expiries.not_resumed_count += 1
+            }
+            _ => {}
+        }
         self.state.remove_prefixes(&row.lineage.table);
         if row.has_private_keys() && !self.state.maps.private.is_withheld(row.assignment.origin) {
             self.publish_records(row);

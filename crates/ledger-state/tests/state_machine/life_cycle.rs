@@ -267,6 +267,7 @@ fn delegation_is_abandoned_after_ten_minutes_and_forgotten_after_a_day() {
     ledger.advance_blocks(RESUMABLE_BLOCKS - 1);
     assert_eq!(ledger.get_end(first.number).2, Continuation::Resumable);
     ledger.advance_blocks(1);
+    assert_eq!(ledger.get_effects().get_expiries().not_resumed_count, 1);
     let later = ledger.delegate_keys("later", &["c"]);
     ledger.skip_blocks(OUTCOME_RETENTION_BLOCKS - 2);
     ledger.assert_only_outcome(first.number, Outcome::Abandoned(AbandonCause::NotResumed));

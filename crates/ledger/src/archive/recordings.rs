@@ -65,9 +65,17 @@ impl RecordingsHandle {
             max_bytes_per_owner: (config.max_recording_bytes_per_owner)
                 .map_or(DEFAULT_MAX_BYTES_PER_OWNER, Into::into),
         };
+        let byte_limit = settings.max_bytes_per_owner;
         let recordings = Recordings::open(settings)
             .with_context(|| format!("cannot open the recordings in {}", directory.display()))?;
         let (recordings, key) = (Arc::new(recordings), SigningKey::from_seed(rand::random()));
+        let measured = recordings.clone();
+        leasehold_metrics::watch_resource("owner_recording_bytes", move || {
+            (
+                measured.counters.max_owner_bytes.load(std::sync::atomic::Ordering::Relaxed),
+                byte_limit,
+            )
+        });
         let (writer, (blocks, inputs)) =
             (Writer::new(recordings.clone()), Writer::create_block_queue());
         thread::Builder::new().name("recordings".to_owned()).spawn(move || {

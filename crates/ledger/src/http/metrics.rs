@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use leasehold_ledger_core::{BlockRecord, Class};
+use leasehold_ledger_state::Expiries;
 use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Agreement, EndReason, NodeRole};
 use prometheus_client::collector::Collector;
@@ -30,6 +31,7 @@ type CounterFamily<Value> = Family<[(&'static str, Value); 1], Counter>;
 pub(super) struct Metrics {
     writes: CounterFamily<&'static str>,
     reverts: CounterFamily<&'static str>,
+    expiries: CounterFamily<&'static str>,
     promotions: Counter,
     reassignments: Counter,
     recoveries: Counter,
@@ -42,6 +44,7 @@ impl Metrics {
         let metrics = Self {
             writes: Family::default(),
             reverts: Family::default(),
+            expiries: Family::default(),
             promotions: Counter::default(),
             reassignments: Counter::default(),
             recoveries: Counter::default(),
@@ -51,10 +54,16 @@ impl Metrics {
         // Prometheus sees no increase in a series that begins with the first revert.
         metrics.count_reverts(EndReason::LeaseExpired, 0);
         metrics.count_reverts(EndReason::Revoked, 0);
+        metrics.count_expiries(Expiries::default());
         let mut registry = node.get_registry().lock().expect("no holder of the lock panics");
         let registry = registry.sub_registry_with_prefix(PREFIX);
         registry.register("writes", "Charged writes by class", metrics.writes.clone());
         registry.register("reverts", "Reverted delegations by reason", metrics.reverts.clone());
+        registry.register(
+            "expiries",
+            "Names that a deadline ended, by cause",
+            metrics.expiries.clone(),
+        );
         registry.register(
             "promotions",
             "Delegations that failed over to their standby",
@@ -86,12 +95,18 @@ impl Metrics {
         for revert in block.effects.get_reverts() {
             self.count_reverts(revert.reason, revert.delegation_count);
         }
+        self.count_expiries(block.effects.get_expiries());
         self.promotions.inc_by(block.effects.get_promoted_count());
         self.reassignments.inc_by(block.effects.get_reassigned_count());
         self.recoveries.inc_by(block.effects.get_recovered_count());
         if let Some(lag_ms) = block.effects.get_commit_lag_ms() {
             self.commit_lags.observe(f64::from(lag_ms) / 1000.0);
         }
+    }
+
+    fn count_expiries(&self, expiries: Expiries) {
+        self.expiries.get_or_create(&[("cause", "timed_out")]).inc_by(expiries.timed_out_count);
+        self.expiries.get_or_create(&[("cause", "not_resumed")]).inc_by(expiries.not_resumed_count);
     }
 
     fn count_reverts(&self, reason: EndReason, delegation_count: u64) {
