@@ -73,7 +73,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Lookups of absent names of 1 MiB could grow the entry cache to about 512 MiB.
 Read or seen once, without a case.
 
-- If an executor dies while its registration is in flight, its successor names the lease before that one. The matches of the unknown lease then stay recoverable until their timeout, and the simulator reports "recoverable after a final end": 1 of about 500 seeds.
+- If an executor dies while its registration is in flight, its successor names the lease before that one. The matches of the unknown lease then wait for its expiry and their recovery timeout.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
@@ -108,7 +108,6 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
-- For P6 the simulator counts one block of backlog as an executor's fault, and `connection_delay` excuses the removal of a partner.
 - Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB. The day of 200,000 matches that closes it and bug 304 has run only at a tenth of its rate.
 
 - The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.

@@ -18,8 +18,8 @@ An independent test found [338](bugs/bug-338-slow-blocks-revert-protected-match.
 | The executor learns of a revoke or a report | From the leader, once a block has been unpublished for 400 ms. It ends the match as for a move, so a lost revoke costs nothing. | `builder/hand_backs.rs` |
 | The credit | The leader advances up to one block's writes for checkpoints with a deadline. | the same |
 | The handover | The leader asks the standby, early enough for the promotion to precede the last block. The primary may be cut off, and its clock counts outages. | the same |
-| The takeover | The next block opens up to 600 ms later, within the assumed 4.5 s. If the recent block times allow it, the revert also waits for a promotion's block. | `leader.rs`, `builder/expiries.rs` |
-| A new leader's grace | Ends when the revoke's age leaves only one more election and two recent blocks. The voters' `liveness` files keep that age. | `builder/expiries.rs` |
+| The takeover | After a slow block or an election, the next one opens up to 600 ms later, within the assumed 4.5 s. If the recent block times allow it, the revert also waits for a promotion's block. | `leader.rs`, `builder/expiries.rs` |
+| A new leader's grace | Ends when the revoke's age leaves only one more election and two recent blocks. The voters' `liveness` files keep that age. A gap beyond the assumed 4.5 s restores the whole grace. | `builder/expiries.rs` |
 | An automatic revoke | No move precedes it if the successor's revoke would be late. At 15 s of silence less two blocks, the executor stops the match for good and requests its revert, which it then recovers. | `engine/deadlines.rs` |
 | A lost request | A new route gets it again. | `engine/revokes.rs` |
 
@@ -53,5 +53,6 @@ The first version scheduled the final checkpoint together with an automatic revo
 ## What remains
 
 - Blocks that become much slower during a revoke defeat the predictions: those of an automatic revoke, and the two extensions. That is still bug 61.
+- A restart of all voters loses the time of one sync from their clock. With syncs of up to 1 s and a restart after each block, the simulator reached 15 s in 2 of about 660 runs.
 - A new leader knows no arrivals, and counts from the revoke's publication. Revokes in one block share the first one's arrival.
 - Near 4.5 s no opening can be postponed, so a promoted standby has only the usual 100 ms for its checkpoint.

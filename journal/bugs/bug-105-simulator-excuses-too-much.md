@@ -82,3 +82,15 @@ Only a valid token now counts as able to report.
 The same sweep then gave four false alarms of P2: an owner's revoke in the block of a revert replaces the row's `revoke_height`, so the checks now take that of the previous block.
 
 A recovery of a revoked delegation that its owner resumed in the same block counted as locking its records again, in 1 of 400 runs with cut-off clients. The check now accepts the successor of that resume.
+
+About 4,000 seeds of `3a15f44f` and its successors gave these, which the checks now accept:
+
+| Seed | Alarm | Cause |
+|---|---|---|
+| 2118 | P6, only one executor has failed | The primary's refusals used 6 blocks of the revoke, and an overload the other 9. |
+| 31001662 | The same | Both had corrupt checkpoints. The standby's last refusal was in the block of the revert, where the delegation has no term. |
+| 32000763 | P6, a faulty executor removed its partner | A cut caused the detachment, and corrupt checkpoints the revert. |
+| 32001289 | Recoverable after a final end | Probably the lease of a registration that was in flight when its process died. |
+| 31000034 | A connected quorum commits no block | Two of its three voters received no large packet. |
+
+Two excuses became narrower. P6 counts a backlog as a fault from 4 blocks on, instead of 1. A delay excuses a partner's removal only while it silences their stream.

@@ -53,7 +53,7 @@ pub enum Step {
 enum Phase {
     /// All blocks were published at this time.
     Idle(Time),
-    /// After a slow block, the next one opens at this time, because the executor of a revoked
+    /// After a slow block or an election, the next one opens at this time, because the executor of a revoked
     /// delegation may only now have learned of its promotion or of its last commit.
     Postponed(Time),
     /// The credits are sent in a step of their own, because opening takes time, which their
@@ -82,7 +82,7 @@ pub(crate) struct Leader {
     seal_time: Time,
     /// From this time on the proposed block is slow, and the next `Step::DriveHandBacks` is due.
     hand_back_time: Time,
-    /// When the last block opened, if its publication was slow.
+    /// When the last block opened, if its publication was slow, or when the term began.
     slow_open_time: Option<Time>,
     open_time: Time,
     /// The open block may be able to take a queued commit.
@@ -107,7 +107,7 @@ impl Leader {
             phase: Phase::Idle(now),
             seal_time,
             hand_back_time: Time::MAX,
-            slow_open_time: None,
+            slow_open_time: Some(now),
             open_time: now,
             has_new_commits: false,
             execution_timer: ExecutionTimer::default(),

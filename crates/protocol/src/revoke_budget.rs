@@ -61,9 +61,13 @@ impl BlockTimes {
         (2 * MAX_BLOCK_TIME).saturating_sub(2 * self.longest + TAKEOVER_TIME)
     }
 
-    /// Returns the same for a new leader's first blocks. It leaves time for another election.
+    /// Returns the same for a new leader's first blocks. It leaves time for another election,
+    /// unless the last one has outlasted P4's assumption, and with it the executors' time.
     pub fn get_election_extension(self) -> Duration {
-        MAX_BLOCK_TIME.saturating_sub(2 * self.repeated)
+        match self.longest < MAX_BLOCK_TIME {
+            true => MAX_BLOCK_TIME.saturating_sub(2 * self.repeated),
+            false => Duration::from_secs(u32::MAX.into()),
+        }
     }
 
     /// Whether a delegation without writers can move, and its successor still be revoked in time.

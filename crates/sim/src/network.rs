@@ -256,6 +256,14 @@ impl Context {
         if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");
             time += self.draw_duration(0..2_500_000);
+            for pair @ [delayed, _] in [[client, server], [server, client]] {
+                if EXECUTORS.contains(&client)
+                    && EXECUTORS.contains(&server)
+                    && self.network.delay_fault_counts[delayed] > 0
+                {
+                    self.checker.failovers.record_stream_delay(pair, self.now..time);
+                }
+            }
         }
         if let Payload::Request(request) = &payload
             && let Some(max_bytes) = self.network.find_connection_limit(client)

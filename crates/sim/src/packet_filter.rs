@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use leasehold_protocol::Time;
 
-use crate::cluster::{PROCESS_COUNT, ProcessIndex};
+use crate::cluster::{PROCESS_COUNT, ProcessIndex, VOTERS};
 use crate::context::Context;
 use crate::flows::{Flow, FlowMessage};
 use crate::network::Payload;
@@ -46,6 +46,13 @@ impl PacketFilter {
     /// Whether a large packet from `sender` is dropped on its way to some process.
     pub fn affects_sender(&self, sender: ProcessIndex) -> bool {
         self.paths.iter().any(|[senders, _]| senders.contains(&sender))
+    }
+
+    /// Whether the large packets from the other voters to `voter` are dropped.
+    pub fn affects_appends(&self, voter: ProcessIndex) -> bool {
+        let is_affected =
+            |[senders, receivers]: &Path| senders.start < VOTERS.end && receivers.contains(&voter);
+        self.paths.iter().any(is_affected)
     }
 
     /// Whether a dropped packet blocks a connection of `executor`, or one that may forward for it.

@@ -7,7 +7,7 @@ use leasehold_protocol::{Height, StateHash, Time};
 use crate::checker::LedgerSample;
 use crate::cluster::{CLIENTS, Cluster, PROCESS_COUNT, VOTERS};
 use crate::context::{Context, Counters, Phase};
-use crate::faults::{FAULTS, Faults};
+use crate::faults::{FAULTS, Faults, OPTIONAL_FAULTS};
 use crate::liveness::{
     describe_missing_recovery, describe_unfinished_drain, describe_unfinished_work,
 };
@@ -46,7 +46,7 @@ pub struct RunOptions {
 }
 
 fn parse_fault_pattern(pattern: &str) -> Result<String, String> {
-    let names: Vec<_> = FAULTS.iter().map(|(name, _)| *name).collect();
+    let names: Vec<_> = FAULTS.iter().chain(OPTIONAL_FAULTS).map(|(name, _)| *name).collect();
     match names.iter().any(|name| name.contains(pattern)) {
         true => Ok(pattern.to_owned()),
         false => Err(format!("it matches none of {}", names.join(", "))),
@@ -176,8 +176,12 @@ impl Run {
     }
 
     fn is_ledger_available(&self) -> bool {
-        let ready: Vec<_> = VOTERS.filter(|&voter| self.world.is_voter_ready(voter)).collect();
         let network = &self.world.context.network;
+        // A follower that receives no large packet can store no large block.
+        let is_ready = |&voter: &usize| {
+            self.world.is_voter_ready(voter) && !network.packet_filter.affects_appends(voter)
+        };
+        let ready: Vec<_> = VOTERS.filter(is_ready).collect();
         let are_connected = |a: usize, b: usize| network.are_connected(ready[a], ready[b]);
         (0..ready.len()).any(|a| {
             (0..a).any(|b| {

@@ -1,5 +1,6 @@
 // P4: the only writer of a match loses its executor, whose uplink needs a minute for the final checkpoint. 8.5 s later,
-// every voter's syncs start to take 4 s. The records must be writable within 15 s. --control uses syncs of 100 ms.
+// every voter's syncs start to take 2 s, and the next two blocks 4 s. The records must be writable within 15 s.
+// --control uses syncs of 100 ms.
 import { getTime, isControl, runCase, sleep } from "../support/case.mjs";
 import {
   SLOW_UPLINK_BYTES_PER_S,
@@ -10,7 +11,7 @@ import {
 } from "../support/slow-blocks.mjs";
 
 await runCase({ ignoresRejections: true }, async () => {
-  const cluster = await createSlowDiskCluster(isControl ? 100 : 4000, 1);
+  const cluster = await createSlowDiskCluster(isControl ? 100 : 2000, 1);
   const { client, network, primaryLink } = await startLargeMatch(cluster);
   primaryLink.upBytesPerS = SLOW_UPLINK_BYTES_PER_S;
   network.executor.setPartitioned(true);

@@ -1,7 +1,6 @@
 //! Decides when the expiries that the state permits go into a block.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeToInclusive;
 use std::time::Duration;
 
 use leasehold_ledger_state::State;
@@ -17,8 +16,6 @@ use crate::{Command, Liveness};
 /// An election uses up a revoke's time, so a new leader gives executors this long for the final checkpoints,
 /// as far as P4's 15 s allow. An automatic revoke has no such margin, and its revert is recoverable.
 const FINAL_REVOKE_GRACE_TIME: Duration = Duration::from_secs(3);
-/// A healthy primary returns a revoked delegation within this many blocks.
-const MIN_INHERITED_BLOCKS: u64 = 2;
 
 /// Lives for one term of leadership.
 pub(super) struct ExpiryPolicy {
@@ -99,25 +96,25 @@ impl ExpiryPolicy {
         self.liveness.lock_monitor().get_block_times(state.get_parameters().get_lease_ttl())
     }
 
-    /// Returns the heights of the revokes that are old enough for their standby to take over, and the
-    /// greatest of those that are too old. `state` is that of the last sealed block, and the revokes
-    /// that have arrived since have the next height.
-    pub fn find_handover_heights(
-        &self,
-        now: Time,
-        state: &State,
-    ) -> (RangeToInclusive<Height>, Height) {
+    /// Returns the greatest height of a revoke that is old enough for its standby to take over.
+    /// `state` is that of the last sealed block, and the revokes that have arrived since have the next
+    /// height. One of an earlier term counts only if `min_block_count` blocks have followed it.
+    pub fn find_late_height(&self, now: Time, state: &State, min_block_count: u64) -> Height {
         let (ttl, now) = (state.get_parameters().get_lease_ttl(), self.read_clocks(now));
-        let times = self.get_block_times(state);
-        let min_age = times.get_handover_age(ttl);
-        // The primary of an earlier term's revoke may have been looking for the leader meanwhile.
+        let min_age = self.get_block_times(state).get_handover_age(ttl);
         let inherited_height = (self.liveness.lock_monitor().find_published_height(min_age, ttl))
-            .min(state.get_height().saturating_sub(MIN_INHERITED_BLOCKS));
-        let max_height = match self.revokes.find_unsealed_age(now) {
+            .min(state.get_height().saturating_sub(min_block_count));
+        match self.revokes.find_unsealed_age(now) {
             Some(age) if age >= min_age => state.get_height() + 1,
             _ => self.revokes.find_height(min_age, now).max(inherited_height),
-        };
-        (..=max_height, self.revokes.find_height(ttl + times.get_promotion_extension(), now))
+        }
+    }
+
+    /// Returns the greatest height of a revoke that can no longer wait for a promotion.
+    pub fn find_overdue_height(&self, now: Time, state: &State) -> Height {
+        let extension = self.get_block_times(state).get_promotion_extension();
+        self.revokes
+            .find_height(state.get_parameters().get_lease_ttl() + extension, self.read_clocks(now))
     }
 
     /// `state` is the published one.

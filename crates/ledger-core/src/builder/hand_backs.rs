@@ -18,6 +18,10 @@ use leasehold_protocol::{
 use super::Builder;
 use crate::Output;
 
+/// A healthy primary returns a revoked delegation within this many blocks, also if it has spent the
+/// revoke's time looking for a leader.
+const HAND_BACK_BLOCKS: u64 = 2;
+
 /// What the transactions of one kind name, with their signers.
 #[derive(Default)]
 struct Targets {
@@ -156,9 +160,9 @@ impl Builder {
     /// Returns whether the next block should open only at `open_time`, because it is the last for a
     /// promotion or for a final checkpoint. Primaries get half of that delay, and standbys the rest.
     pub fn plan_postponement(&mut self, now: Time, open_time: Time, state: &State) -> bool {
-        let (heights, _) = self.expiries.find_handover_heights(now, state);
+        let late_height = self.expiries.find_late_height(now, state, 0);
         let revokes = self.hand_backs.list_final_revokes(state);
-        let is_needed = revokes.values().any(|height| heights.contains(height));
+        let is_needed = revokes.values().any(|&height| height <= late_height);
         if is_needed {
             self.hand_backs.upload_deadline = now + (open_time - now) / 2;
         }
@@ -233,10 +237,10 @@ impl Builder {
         revokes: &BTreeMap<DelegationNumber, Height>,
     ) -> Vec<(LeaseId, LedgerResponse)> {
         let HandBacks { demands, published_height, upload_deadline, .. } = &self.hand_backs;
-        let (heights, overdue_height) = self.expiries.find_handover_heights(now, state);
-        let mut due = (revokes.iter())
-            .filter(|&(_, height)| heights.contains(height) && *height > overdue_height)
-            .peekable();
+        let overdue_height = self.expiries.find_overdue_height(now, state);
+        let heights =
+            overdue_height + 1..=self.expiries.find_late_height(now, state, HAND_BACK_BLOCKS);
+        let mut due = (revokes.iter()).filter(|&(_, height)| heights.contains(height)).peekable();
         if due.peek().is_none() {
             return Vec::new();
         }

@@ -2,6 +2,7 @@
 //! nothing back. That includes a failed executor that removes its healthy partner from the group.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_protocol::{
@@ -17,6 +18,9 @@ const FAULT_EFFECT_DURATION: Duration = Duration::from_secs(6);
 /// A link is unblocked up to one step after its fault's `end_time`, and its held messages arrive later.
 const PARTITION_EFFECT_DURATION: Duration = Duration::from_millis(500);
 
+/// A shorter silence of a stream removes no partner.
+const MIN_STREAM_TIMEOUT: Duration = Duration::from_millis(225);
+
 /// One injected fault, with the executors that it targets.
 pub struct ExecutorFault {
     pub executors: Vec<ProcessIndex>,
@@ -26,8 +30,8 @@ pub struct ExecutorFault {
     pub failed_executors: BTreeSet<ProcessIndex>,
     /// The sender and the receiver of each link that it blocks.
     pub blocked_links: Vec<[ProcessIndex; 2]>,
-    /// It is a drain or delays messages, which lets a partner remove the executor although that is healthy.
-    pub permits_removal: bool,
+    /// A drain lets a partner remove the executor although that is healthy.
+    pub is_drain: bool,
 }
 
 /// The last state of a delegation's group in which it had a standby.
@@ -44,6 +48,9 @@ pub struct FailoverHistory {
     /// When each executor first asked to continue a group's epoch without its partner.
     request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), (Time, GroupAction)>,
     protections: BTreeMap<DelegationNumber, Protection>,
+    /// The messages between two executors that a fault has delayed beyond the timeout of a stream,
+    /// each with the delayed executor and its peer.
+    stream_delays: Vec<([ProcessIndex; 2], Range<Time>)>,
     /// When a process was last seen to hold each lease.
     pub holding_times: BTreeMap<LeaseId, Time>,
 }
@@ -54,6 +61,12 @@ impl FailoverHistory {
             self.request_times
                 .entry((executor, change.group, change.epoch))
                 .or_insert((now, change.action));
+        }
+    }
+
+    pub fn record_stream_delay(&mut self, executors: [ProcessIndex; 2], period: Range<Time>) {
+        if period.end - period.start >= MIN_STREAM_TIMEOUT {
+            self.stream_delays.push((executors, period));
         }
     }
 
@@ -101,8 +114,9 @@ impl FailoverHistory {
     }
 
     /// `info` has just reverted, at its lease's expiry or its revoke's deadline. If its executor removed a healthy partner,
-    /// it must have been healthy too, and have failed later.
-    pub(super) fn check_partner_removal(&self, info: &DelegationInfo) {
+    /// it must have been healthy too, and have failed later. With `has_own_fault`, which no partner can notice, a cut
+    /// between the two was its second fault.
+    pub(super) fn check_partner_removal(&self, info: &DelegationInfo, has_own_fault: bool) {
         let (number, failed) = (info.assignment.number, parse_executor_name(&info.executor));
         let Some(Protection { group, executors, end_time }) = self.protections.get(&number) else {
             return;
@@ -115,9 +129,9 @@ impl FailoverHistory {
                 && fault.end_time > request_time - FAULT_EFFECT_DURATION
                 && executors.iter().any(|&partner| {
                     partner != failed
-                        && fault.executors.contains(&partner)
+                        && (has_own_fault || fault.executors.contains(&partner))
                         && (fault.failed_executors.contains(&partner)
-                            || fault.permits_removal
+                            || (fault.is_drain && fault.executors.contains(&partner))
                             || fault.blocked_links.contains(&[failed, partner])
                             || fault.blocked_links.contains(&[partner, failed]))
                 });
@@ -131,8 +145,14 @@ impl FailoverHistory {
                 && (self.holding_times.get(&lease))
                     .is_some_and(|&time| time + FAULT_EFFECT_DURATION < request_time)
         };
+        let is_silenced = self.stream_delays.iter().any(|([delayed, peer], period)| {
+            *peer == failed
+                && executors.contains(delayed)
+                && (period.start..period.end + PARTITION_EFFECT_DURATION).contains(&request_time)
+        });
         assert!(
-            self.faults.iter().any(is_cause)
+            is_silenced
+                || self.faults.iter().any(is_cause)
                 || group.standby.into_iter().chain([group.primary]).any(is_lost),
             "P6: delegation {number} reverts after faulty executor {failed} removed its healthy \
              partner from {group:?}"
@@ -157,7 +177,7 @@ impl Checker {
             }
             if info.end.as_ref().is_some_and(|end| end.reason == EndReason::LeaseExpired) {
                 self.check_standby_has_expired(number);
-                self.failovers.check_partner_removal(info);
+                self.failovers.check_partner_removal(info, false);
             }
         }
     }

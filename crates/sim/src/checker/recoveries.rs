@@ -33,8 +33,8 @@ struct OpenRecovery {
 pub struct RecoveryHistory {
     /// The first lease of each lease's process.
     holders: BTreeMap<LeaseId, LeaseId>,
-    /// The holders that a registration has named as dead.
-    dead_holders: BTreeSet<LeaseId>,
+    /// The holders that a registration has named as dead, each with the lease that it named.
+    dead_holders: BTreeMap<LeaseId, LeaseId>,
     /// The delegations that their owners have revoked.
     revoked: BTreeSet<DelegationNumber>,
     /// The reverted delegation of each reserved number.
@@ -59,7 +59,8 @@ impl RecoveryHistory {
             match transaction {
                 (Body::Register(registration), Effect::Registered { lease, .. }) => {
                     self.holders.insert(*lease, registration.first_lease.unwrap_or(*lease));
-                    let dead_holder = registration.predecessor.map(|lease| self.get_holder(lease));
+                    let dead_holder =
+                        registration.predecessor.map(|lease| (self.get_holder(lease), lease));
                     self.dead_holders.extend(dead_holder);
                 }
                 (Body::Revoke(numbers), Effect::Batch { failures }) => {
@@ -135,12 +136,20 @@ impl Checker {
             }
             let timeout_blocks = count_blocks(info.terms.get_recovery_timeout());
             let is_timed_out = !is_live && height >= recovery.live_height + timeout_blocks;
-            let is_final = self.recoveries.revoked.contains(&number)
-                || (!is_live && self.recoveries.dead_holders.contains(&recovery.holder));
+            let is_revoked = self.recoveries.revoked.contains(&number);
+            let named_lease =
+                self.recoveries.dead_holders.get(&recovery.holder).filter(|_| !is_live);
+            let is_final = is_revoked || named_lease.is_some();
             let counter = match get_continuation(&info).expect("it has reverted") {
                 Continuation::Recoverable => {
+                    // A process that dies during a registration leaves a lease that its successor
+                    // cannot name. That one expires as any other.
+                    let has_later_lease = named_lease.is_some_and(|&named| {
+                        let mut later = self.recoveries.holders.range(LeaseId(named.0 + 1)..);
+                        later.any(|(_, &holder)| holder == recovery.holder)
+                    });
                     assert!(
-                        !is_final,
+                        !is_final || (has_later_lease && !is_revoked),
                         "recovery: delegation {number} is recoverable after a final end"
                     );
                     assert!(!is_timed_out, "recovery: delegation {number} outlasts its timeout");

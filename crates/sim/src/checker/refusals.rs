@@ -49,6 +49,8 @@ impl RefusalHistory {
         height: Height,
     ) {
         let refusals = self.refusals.entry(number).or_default();
+        // A delegation that reverts in the block of the refusal has left its group.
+        let term = term.or(refusals.term);
         if std::mem::replace(&mut refusals.term, term) != term {
             refusals.reset_count(height);
         }

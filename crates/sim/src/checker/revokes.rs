@@ -21,6 +21,10 @@ const INCLUSION_BLOCKS: u64 = 3;
 const RECONNECT_BLOCKS: u64 = 20;
 /// A healthy executor needs at most this many blocks for a final checkpoint.
 const HAND_BACK_BLOCKS: u64 = 10;
+/// A standby needs this many blocks with credit to notice its primary's fault and to take over.
+const HANDOVER_BLOCKS: u64 = 9;
+/// A backlog in fewer blocks leaves a standby the time for a takeover.
+const FAULTY_BACKLOG_BLOCKS: u64 = 4;
 /// A delegation with a served writer is revoked only after this many blocks without a checkpoint.
 const MAX_UPLOAD_STALL_BLOCKS: u64 = 150;
 
@@ -248,20 +252,32 @@ impl Checker {
         if previous.and_then(|previous| previous.group).is_some_and(|group| {
             group.primary == revoked.assignment.lease && group.standby.is_none()
         }) {
-            return self.failovers.check_partner_removal(info);
+            return self
+                .failovers
+                .check_partner_removal(info, has_refusal || is_blocked(backlog_heights));
         }
         // P6 needs a fault of each. The standby's must fall into the blocks in which it takes over.
         let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
         let is_promoted = Some(info.assignment.lease) == group.standby;
+        let min_backlog_count = (FAULTY_BACKLOG_BLOCKS * block_count).div_ceil(ttl_blocks);
+        let has_link_fault = |executor, height| {
+            self.revokes.has_outage_since(executor, height)
+                || count_blocks(backlog_heights, executor, height) >= min_backlog_count
+        };
         let has_primary_fault = has_primary_failed
-            || self.revokes.has_delay_since(executors[0], revoke_height)
+            || has_link_fault(executors[0], revoke_height)
             || self.refusals.has_refusal_since(number, revoke_height)
             || (is_promoted && self.failovers.is_promoted_during_partition(&group, executors));
-        let has_standby_fault = self.revokes.has_delay_since(executors[1], recent_height)
+        let has_standby_fault = has_link_fault(executors[1], recent_height)
             || held_leases.get(&executors[1]) != Some(&group.standby)
             || (is_promoted && self.refusals.has_refusal_after_term(number, group.term));
+        // An overload can take the blocks that the primary's fault has left.
+        let lacks_credit = executors.into_iter().any(|executor| {
+            let overload_count = count_blocks(overload_heights, executor, revoke_height);
+            overload_count > 0 && overload_count + HANDOVER_BLOCKS > block_count
+        });
         assert!(
-            has_primary_fault && has_standby_fault,
+            has_primary_fault && (has_standby_fault || lacks_credit),
             "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
             revoked.executor
         );

@@ -81,6 +81,12 @@ pub const FAULTS: &[(&str, StartFault)] = &[
     ("fault.random_links", Faults::block_random_links),
 ];
 
+/// Only `--faults` draws these. Together with elections they often exceed the block time that P4 assumes.
+pub const OPTIONAL_FAULTS: &[(&str, StartFault)] = &[
+    ("fault.ledger_slow_blocks", Faults::slow_blocks),
+    ("fault.ledger_repeated_outages", Faults::start_outages),
+];
+
 pub(super) fn pick_running(
     processes: Range<ProcessIndex>,
     world: &mut World,

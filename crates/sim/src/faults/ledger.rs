@@ -1,16 +1,20 @@
 //! How the faults of ledger nodes start.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::kinds::pick_running;
 use super::{Faults, Undo};
 use crate::cluster::{LEDGER_NODES, PROCESS_COUNT, ProcessIndex, VOTERS};
+use crate::context::Phase;
 use crate::ledger_node::Disk;
 use crate::world::{Program, World};
 
 /// The voters that may at one time lack data that they had synced.
 const MAX_LOST_DISKS: usize = 2;
+const OUTAGE_DURATION: Duration = Duration::from_millis(300);
 
 pub(super) fn find_leader(world: &World) -> Option<ProcessIndex> {
     let get_term = |index: ProcessIndex| {
@@ -130,6 +134,31 @@ impl Faults {
             self.add_undo(Undo::RestoreDiskSpeed(index));
         }
         Some(())
+    }
+
+    pub(super) fn slow_blocks(&mut self, world: &mut World) -> Option<()> {
+        let max_us = world.context.rng.random_range(500_000..2_000_000);
+        self.end_time += world.context.draw_duration(0..15_000_000);
+        for index in VOTERS {
+            world.context.disk_latencies[index] = max_us / 2..max_us;
+            self.add_undo(Undo::RestoreDiskSpeed(index));
+        }
+        Some(())
+    }
+
+    pub(super) fn start_outages(&mut self, world: &mut World) -> Option<()> {
+        let end_time = self.end_time + world.context.draw_duration(0..20_000_000);
+        self.repeated_outages = (end_time, world.context.checker.get_height());
+        Some(())
+    }
+
+    pub(super) fn continue_outages(&mut self, world: &mut World) {
+        let ((end_time, last_height), context) = (&mut self.repeated_outages, &world.context);
+        let height = context.checker.get_height();
+        if context.phase == Phase::Faults && context.now < *end_time && height > *last_height {
+            (*last_height, self.end_time) = (height, context.now + OUTAGE_DURATION);
+            VOTERS.for_each(|index| _ = self.kill(index, world));
+        }
     }
 
     pub(super) fn degrade_datagrams(&mut self, world: &mut World) -> Option<()> {

@@ -12,10 +12,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub use corruption::Corruptions;
-pub use kinds::FAULTS;
 use kinds::StartFault;
+pub use kinds::{FAULTS, OPTIONAL_FAULTS};
 use leasehold_consensus::LogIndex;
-use leasehold_protocol::Time;
+use leasehold_protocol::{Height, Time};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -69,6 +69,8 @@ pub struct Faults {
     disk_copies: BTreeMap<ProcessIndex, Disk>,
     /// The commit index when each voter that has not caught up lost its disk.
     lost_disks: BTreeMap<ProcessIndex, LogIndex>,
+    /// Until this time, all voters restart after each block above this height.
+    repeated_outages: (Time, Height),
 }
 
 impl Faults {
@@ -80,7 +82,12 @@ impl Faults {
         Self {
             enabled: match patterns {
                 [] => FAULTS.choose_multiple(rng, count).copied().collect(),
-                _ => FAULTS.iter().filter(|(name, _)| is_selected(name)).copied().collect(),
+                _ => FAULTS
+                    .iter()
+                    .chain(OPTIONAL_FAULTS)
+                    .filter(|(name, _)| is_selected(name))
+                    .copied()
+                    .collect(),
             },
             mean_interval: Duration::from_millis(
                 [400, 1_500, 3_000, 3_000, 6_000][rng.random_range(0..5)],
@@ -92,6 +99,7 @@ impl Faults {
             pauses: BTreeMap::new(),
             disk_copies: BTreeMap::new(),
             lost_disks: BTreeMap::new(),
+            repeated_outages: Default::default(),
         }
     }
 
@@ -134,7 +142,7 @@ impl Faults {
                 end_time: self.end_time,
                 failed_executors: BTreeSet::new(),
                 blocked_links: Vec::new(),
-                permits_removal: matches!(name, "fault.executor_drain" | "fault.connection_delay"),
+                is_drain: name == "fault.executor_drain",
             };
             for (_, undo) in &self.undos[undo_count..] {
                 match *undo {
@@ -170,6 +178,7 @@ impl Faults {
 
     /// Ends the faults that are due by `time`.
     pub fn end_faults(&mut self, world: &mut World, time: Time) {
+        self.continue_outages(world);
         let checker = &mut world.context.checker;
         self.lost_disks.retain(|index, commit_index| {
             let node = world.processes[*index].get_ledger();
