@@ -378,7 +378,7 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
   }
 });
 
-describe("with two archives", { timeout: 300_000 }, () => {
+describe("with two archives", { concurrency: 3, timeout: 300_000 }, () => {
   for (const sdk of SDKS) {
     test(`${sdk} follows changes and reads a key's history`, async (context) => {
       const archived = await startCluster(
