@@ -36,6 +36,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [The HTTP API under large reads](http-api.md)
 - [Two suspected faults that a reading of the code confirmed](replay-time-and-ipv6-subnets.md)
 - [Settled changes and the archive](archive.md)
+- [Recordings](recordings.md)
 - [The record map: change sets above a store](record-store.md)
 - [Keeping disk reads off a block's path](prefetching.md)
 
