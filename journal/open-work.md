@@ -57,6 +57,12 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Blocks are not copied, so an archive that lost its disk has backups only from then on.
 - The simulator checks the changes, but does not run the archiver. No size beyond the page cache was measured ([measurements](archive.md#measurements)).
 
+## Recordings
+
+- An executor without a standby that dies while its uploads are behind leaves a hole. An only archive that loses its disk continues each live match at its next periodic state.
+- `backup` omits recordings, HTTP does not serve them, and an owner cannot delete one.
+- The simulator runs no archive. No test has more than 400 recorded matches, or an archive's full disk. The cost of the executor's sockets is not measured.
+
 ## Relays
 
 - The simulator runs no relay. Their seeded test has a model of the ledger and the executor, without failovers or additions.

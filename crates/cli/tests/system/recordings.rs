@@ -12,7 +12,7 @@ use leasehold_cluster::{ClusterOptions, NodeId, Proxies};
 use leasehold_config::{ExecutorConfig, Profile, save_toml};
 use leasehold_protocol::Continuation;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::archives::{ARCHIVES, reconfigure_node};
 use crate::history::{restore_backup_with, run_command};
@@ -267,18 +267,78 @@ async fn write_large_values(game: &Delegation, count: usize) -> Result<()> {
     Ok(last.unwrap().committed().await.map(drop)?)
 }
 
+/// Requires that every transaction up to `last_sequence` has a frame or is counted as missed.
+fn count_holes(frames: &[RecordingFrame], last_sequence: u64) -> usize {
+    for [previous, frame] in frames.array_windows() {
+        assert_eq!(frame.sequence, previous.sequence + frame.missed_count.max(1));
+        assert_eq!(frame.state.get_integer("count"), Some(frame.sequence.0));
+    }
+    assert_eq!(frames.last().unwrap().sequence, last_sequence);
+    frames.iter().filter(|frame| frame.missed_count > 0).count()
+}
+
+async fn restart_with_min_limit(system: &System, executor: NodeId) -> Result<()> {
+    let (path, old_lease) = (&system.get_node(executor).config, system.find_lease(executor).await?);
+    let config =
+        ExecutorConfig { max_recording_bytes: Some(2 << 20), ..ExecutorConfig::load(path)? };
+    system.kill_node(executor)?;
+    save_toml(path, &config)?;
+    system.restart_node(executor)?;
+    system.wait_for_new_lease(executor, &old_lease).await.map(drop)
+}
+
+#[test]
+fn a_backlog_on_a_slow_uplink_delays_no_commit() {
+    run_system(add_archives, async |system| {
+        let interceptor = Interceptor::install(system, EXECUTORS[0]).await?;
+        let builder = system.client.delegate("large").keys(["count", "noise"]).record(true);
+        let game = builder.placement(require_executor(EXECUTORS[0])).await?;
+        // Both copies of the entries take 29 s, and the checkpoint 0.5 s.
+        interceptor.set_bandwidth(Some(125_000));
+        write_large_values(&game, 30).await?;
+        for _ in 0..5 {
+            let applied = game.apply(Transaction::new().add("count", 1)).await?;
+            timeout(Duration::from_secs(5), applied.committed()).await??;
+        }
+        game.finish(Transaction::new().add("count", 1)).await?;
+        let series = "leasehold_executor_unarchived_recording_bytes";
+        assert!(system.create_http(EXECUTORS[0]).get_metric(series)? > 0.0);
+        let frames = read_frames(&system.client.with_timeout(TIMEOUT), "large").await?;
+        assert_eq!(count_holes(&frames, 36), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn marks_the_hole_of_a_standbys_limit() {
+    run_system(
+        |options| options.archive_count = 2,
+        async |system| {
+            restart_with_min_limit(system, EXECUTORS[1]).await?;
+            let builder = system.client.delegate("large").keys(["count", "noise"]).record(true);
+            let game = builder.standby(true).placement(require_executor(EXECUTORS[0])).await?;
+            let probe = async || Ok(system.client.get_delegation_by_name("large").await?.standby);
+            wait_until("the standby", probe).await?;
+            write_large_values(&game, 2).await?;
+            system.kill_nodes(&ARCHIVES)?;
+            write_large_values(&game, 60).await?;
+            let series = "leasehold_executor_recording_bytes";
+            assert!(system.create_http(EXECUTORS[1]).get_metric(series)? <= f64::from(2 << 20));
+            system.kill_node(EXECUTORS[0])?;
+            game.finish(Transaction::new().add("count", 1)).await?;
+            ARCHIVES.iter().try_for_each(|&archive| system.restart_node(archive))?;
+            let frames = read_frames(&system.client.with_timeout(2 * TIMEOUT), "large").await?;
+            assert_eq!(count_holes(&frames, 63), 1);
+            Ok(())
+        },
+    );
+}
+
 #[test]
 fn marks_the_holes_of_an_executors_limit_and_of_its_death() {
     let configure = |options: &mut ClusterOptions| options.archive_count = 2;
     run_system(configure, async |system| {
-        let (path, old_lease) =
-            (&system.get_node(EXECUTORS[0]).config, system.find_lease(EXECUTORS[0]).await?);
-        let config =
-            ExecutorConfig { max_recording_bytes: Some(2 << 20), ..ExecutorConfig::load(path)? };
-        system.kill_node(EXECUTORS[0])?;
-        save_toml(path, &config)?;
-        system.restart_node(EXECUTORS[0])?;
-        system.wait_for_new_lease(EXECUTORS[0], &old_lease).await?;
+        restart_with_min_limit(system, EXECUTORS[0]).await?;
         let delegate = |name, keys: &[&str], executor| {
             system
                 .client
@@ -304,13 +364,7 @@ fn marks_the_holes_of_an_executors_limit_and_of_its_death() {
         ARCHIVES.iter().try_for_each(|&archive| system.restart_node(archive))?;
 
         let client = system.client.with_timeout(TIMEOUT);
-        let frames = read_frames(&client, "large").await?;
-        assert_eq!(frames.iter().filter(|frame| frame.missed_count > 0).count(), 1);
-        for [previous, frame] in frames.array_windows() {
-            assert_eq!(frame.sequence, previous.sequence + frame.missed_count.max(1));
-            assert_eq!(frame.state.get_integer("count"), Some(frame.sequence.0));
-        }
-        assert_eq!(frames.last().unwrap().sequence, 63);
+        assert_eq!(count_holes(&read_frames(&client, "large").await?, 63), 1);
         // An idle match gets a new state, since no periodic one would follow.
         let frames = read_frames(&client, "small").await?;
         let describe =

@@ -11,7 +11,7 @@ use leasehold_net::{FrameReader, write_frame};
 use leasehold_protocol::limits::MAX_RESPONSE_FRAME_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, decode_messages, encode_value};
 use leasehold_protocol::{Body, Commit, LeaseId, SignedTransaction};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -51,7 +51,27 @@ async fn forward_frame(
 ) -> Result<()> {
     let mut frame = Vec::new();
     write_frame(&mut frame, payload).await?;
-    for segment in frame.chunks(SEGMENT_BYTES) {
+    forward_bytes(shaper, output, &frame).await
+}
+
+async fn forward_stream(
+    shaper: &Mutex<Shaper>,
+    mut input: ReadHalf<'_>,
+    mut output: WriteHalf<'_>,
+) -> Result<()> {
+    let mut buffer = vec![0; SEGMENT_BYTES];
+    while let byte_count @ 1.. = input.read(&mut buffer).await? {
+        forward_bytes(shaper, &mut output, &buffer[..byte_count]).await?;
+    }
+    Ok(())
+}
+
+async fn forward_bytes(
+    shaper: &Mutex<Shaper>,
+    output: &mut WriteHalf<'_>,
+    bytes: &[u8],
+) -> Result<()> {
+    for segment in bytes.chunks(SEGMENT_BYTES) {
         let end_time = {
             let (mut shaper, now) = (shaper.lock().unwrap(), Instant::now());
             let duration =
@@ -105,6 +125,17 @@ impl Interceptor {
                 }
             });
         }
+        for archive in &mut config.archives {
+            let listener = TcpListener::bind("127.0.0.1:0").await?;
+            let target =
+                std::mem::replace(&mut archive.address, listener.local_addr()?.to_string());
+            let interceptor = interceptor.clone();
+            tokio::spawn(async move {
+                while let Ok((source, _)) = listener.accept().await {
+                    tokio::spawn(interceptor.clone().forward_uploads(source, target.clone()));
+                }
+            });
+        }
         std::fs::write(path, toml::to_string(&config)?)?;
         let old_lease = system.find_lease(executor).await?;
         system.drain_node(executor)?;
@@ -118,7 +149,7 @@ impl Interceptor {
         self.policy.send_replace(policy);
     }
 
-    /// Limits each direction of the executor's link to all voters together.
+    /// Limits each direction of the executor's link to all voters and archives together.
     pub fn set_bandwidth(&self, bytes_per_s: Option<u64>) {
         self.shapers.iter().for_each(|shaper| shaper.lock().unwrap().bytes_per_s = bytes_per_s);
     }
@@ -148,6 +179,15 @@ impl Interceptor {
             _ = blocked_voter.wait_for(|blocked| *blocked == Some(voter)) => Ok(()),
             result = self.forward_requests(requests, to_ledger) => result,
             result = self.forward_responses(responses, to_executor) => result,
+        }
+    }
+
+    async fn forward_uploads(self, mut source: TcpStream, target: String) -> Result<()> {
+        let mut target = TcpStream::connect(target).await?;
+        let ((uploads, to_executor), (responses, to_archive)) = (source.split(), target.split());
+        tokio::select! {
+            result = forward_stream(&self.shapers[0], uploads, to_archive) => result,
+            result = forward_stream(&self.shapers[1], responses, to_executor) => result,
         }
     }
 
