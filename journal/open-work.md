@@ -49,7 +49,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - `marketplace` has run only with 3,000 matches, and `scripts/compare-feed` only on a busy machine with 500,000 changes.
 - The sink starts an interrupted first load again. It has no metrics, no client certificates and no TLS 1.2.
 - `bench` does not compare a locked record's settled value with a checkpoint. The simulator and the economy's totals do.
-- `--faults` cannot name an archive, so a distributed run excludes no feed lag. The rolling upgrade of `tests/operations/upgrade.sh` has no archive.
+- `--faults` cannot name an archive, so a distributed run excludes no feed lag.
 - Only the leader sends its log. One that has lost its disk sends a snapshot to an archive that is behind, although other voters have the entries. If no other archive has those blocks, that is a `gap`.
 - An archive with a hole replaces its whole history, and so does one that finds a corrupt block when it expires. Without a peer, the old files stay in `history.replaced`, which nothing reads.
 - Only reads find corruption in the history and the blocks. Nothing scrubs them.

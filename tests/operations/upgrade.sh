@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Deploys the previous release, and follows the upgrade sections of docs/operations.md to this one and
-# to the next, while delegations hold uncommitted transactions. Needs root, iproute2, curl and jq.
+# to the next, while delegations hold uncommitted transactions. Archives and a relay join for the
+# second upgrade. Needs root, iproute2, curl, jq and the built TypeScript SDK.
 #
 # Usage: upgrade.sh PREVIOUS_BINARY BINARY NEXT_BINARY
 set -euo pipefail
@@ -59,6 +60,16 @@ expect_failure "Permission denied" read_file_as leasehold-executor-b ledger-1/tl
 expect_failure "Permission denied" read_file_as leasehold-ledger-1 executor-b/signing.key
 echo "== [$SECONDS s] The upgrade took $outage_s s, and rolled nothing back"
 
+for host in archive-{1,2} relay-1; do
+    start_host "$host.example.net"
+done
+extract_code toml "Set up" | sed 's/game-b/ledger-1/' >hosts.toml
+leasehold init
+deployment/manage install archive-{1,2} relay-1
+deployment/manage wait archive-{1,2} relay-1
+deployment/manage restart "${nodes[@]}"
+start_clients profile.toml
+
 number=$(leasehold delegate match/9 --name match/9 --interval 60s --duration 1h --json "${as_game[@]}" | jq .number)
 leasehold apply "$number" --put match/9=applied "${as_game[@]}"
 use_binary "$next_binary"
@@ -67,6 +78,9 @@ follow_section "Upgrade"
 leasehold upgrade status --json | jq -e '.active_version == 6 and all(.nodes[]; .max_version == 7)'
 follow_section "Finalize an upgrade"
 leasehold upgrade status --json | jq -e '.active_version == 7'
+leasehold upgrade status --json | jq -e '[.nodes[].name] | contains(["archive-1", "archive-2", "relay-1"])'
+leasehold status --json | jq -e '.relays[0].spectator_count == 1'
+check_clients
 use_binary "$new_binary"
 expect_failure "active version is 7" deployment/manage upgrade
 number=$(leasehold delegations --json "${as_game[@]}" | jq '.delegations[] | select(.state == "active") | .number')
