@@ -10,7 +10,9 @@ use leasehold_protocol::{Error, RecordIndex, RecordSet};
 use crate::alphabet::UNCHANGED;
 use crate::context::{Base, Context};
 use crate::features::{Features, Position};
+use crate::layout::Field;
 use crate::model::{FieldCoder, Model, Template, status};
+use crate::pattern::{Pattern, advance_value};
 use crate::range_coder::RangeDecoder;
 use crate::remainder::decode_records;
 
@@ -56,28 +58,34 @@ impl Model {
             let Base { template, status_tree, features, tokens } =
                 context.load_base(self, position, old);
             let record_status = status_tree.decode_symbol(&mut decoder, features);
+            let pattern = template.and_then(|template| template.find_pattern(record_status));
             value.clear();
-            match record_status {
-                status::UNCHANGED => records.push_value(old),
-                status::DELETED => records.push_value(None),
-                status::REMAINDER => {
+            match (record_status, pattern) {
+                (_, Some(pattern)) if template?.struct_length.is_some() => {
+                    records.push_value(old);
+                    let record = records.get_value_mut(index)?;
+                    if pattern.coded == 0 {
+                        advance_struct(template?, pattern, transaction_count, (old?, record));
+                    } else {
+                        update_struct(&mut decoder, template?, pattern, features, (old?, record))?;
+                    }
+                }
+                (_, Some(pattern)) => {
+                    if pattern.coded == 0 {
+                        advance_tokens(template?, pattern, transaction_count, (old?, tokens), value);
+                    } else {
+                        decode_update(&mut decoder, template?, pattern, features, (old?, tokens), value)?;
+                    }
+                    records.push_value(Some(value));
+                }
+                (status::UNCHANGED, _) => records.push_value(old),
+                (status::UPDATED, _) => return None,
+                (status::DELETED, _) => records.push_value(None),
+                (status::REMAINDER, _) => {
                     remainder.push(index);
                     records.push_value(None);
                 }
-                status::UPDATED if template?.struct_length.is_some() => {
-                    records.push_value(old);
-                    update_struct(
-                        &mut decoder,
-                        template?,
-                        features,
-                        records.get_value_mut(index)?,
-                    )?;
-                }
-                status::UPDATED => {
-                    decode_update(&mut decoder, template?, features, (old?, tokens), value)?;
-                    records.push_value(Some(value));
-                }
-                status::FIRST_CREATED.. => {
+                (status::FIRST_CREATED.., _) => {
                     let template =
                         &self.templates[usize::from(record_status - status::FIRST_CREATED)];
                     let features = context.start_creation(template, position);
@@ -89,7 +97,7 @@ impl Model {
                 return None;
             }
             changed.extend((record_status != status::UNCHANGED).then_some(index));
-            position.advance_record(record_status);
+            position.advance_record(record_status, pattern);
         }
         if !remainder.is_empty() {
             let is_compressed = decoder.decode_uniform(2) == 1;
@@ -108,14 +116,50 @@ impl Model {
     }
 }
 
+/// `record` is a copy of `base`.
+#[inline(always)]
+fn advance_struct(template: &Template, pattern: Pattern, transaction_count: u64, (base, record): (&[u8], &mut [u8])) {
+    for (location, rate) in template.rates.iter().filter(|rate| pattern.advanced & rate.0.bit != 0) {
+        let old = location.window.read_ordinal(base);
+        let value = advance_value(location.field.number, old, *rate, transaction_count);
+        location.window.write_ordinal(record, value);
+    }
+}
+
+fn advance_tokens(
+    template: &Template,
+    pattern: Pattern,
+    transaction_count: u64,
+    (base, tokens): (&[u8], &[Range<usize>]),
+    output: &mut Vec<u8>,
+) {
+    let mut copied_length = 0;
+    for (location, rate) in template.rates.iter().filter(|rate| pattern.advanced & rate.0.bit != 0) {
+        let (Field { syntax, number }, token) = (location.field, &tokens[location.index]);
+        output.extend_from_slice(&base[copied_length..token.start]);
+        copied_length = token.end;
+        let old = syntax.parse_token(&base[token.clone()]);
+        syntax.format_ordinal(advance_value(number, old, *rate, transaction_count), output);
+    }
+    output.extend_from_slice(&base[copied_length..]);
+}
+
 #[inline(always)]
 fn update_struct(
     decoder: &mut RangeDecoder<'_>,
     template: &Template,
+    pattern: Pattern,
     features: &mut Features,
-    record: &mut [u8],
+    (base, record): (&[u8], &mut [u8]),
 ) -> Option<()> {
+    template.start_update(pattern, features, base, &[]);
     for coder @ FieldCoder { location, alphabet, tree, .. } in &template.updates {
+        if pattern.coded & location.bit == 0 {
+            if let Some(value) = coder.store_uncoded(features, pattern) {
+                location.window.write_ordinal(record, value);
+            }
+            continue;
+        }
         let symbol = tree.decode_symbol(decoder, features);
         if symbol == UNCHANGED {
             coder.store_value(features, None);
@@ -125,6 +169,7 @@ fn update_struct(
         location.window.write_ordinal(record, value);
         coder.store_value(features, Some(value));
     }
+    template.finish_update(pattern, features);
     Some(())
 }
 
@@ -132,25 +177,37 @@ fn update_struct(
 fn decode_update(
     decoder: &mut RangeDecoder<'_>,
     template: &Template,
+    pattern: Pattern,
     features: &mut Features,
     (base, tokens): (&[u8], &[Range<usize>]),
     output: &mut Vec<u8>,
 ) -> Option<()> {
+    template.start_update(pattern, features, base, tokens);
     let mut copied_length = 0;
+    let mut replace_token = |index: usize, output: &mut Vec<u8>| {
+        output.extend_from_slice(&base[copied_length..tokens[index].start]);
+        copied_length = tokens[index].end;
+    };
     for coder @ FieldCoder { location, alphabet, tree, .. } in &template.updates {
+        if pattern.coded & location.bit == 0 {
+            if let Some(value) = coder.store_uncoded(features, pattern) {
+                replace_token(location.index, output);
+                location.field.syntax.format_ordinal(value, output);
+            }
+            continue;
+        }
         let symbol = tree.decode_symbol(decoder, features);
         if symbol == UNCHANGED {
             coder.store_value(features, None);
             continue;
         }
-        let token = &tokens[location.index];
-        output.extend_from_slice(&base[copied_length..token.start]);
-        copied_length = token.end;
+        replace_token(location.index, output);
         let value =
             alphabet.decode_token(decoder, symbol, alphabet.get_anchor(features), output)?;
         coder.store_value(features, Some(value));
     }
     output.extend_from_slice(&base[copied_length..]);
+    template.finish_update(pattern, features);
     Some(())
 }
 

@@ -11,7 +11,8 @@ use crate::alphabet::UNCHANGED;
 use crate::context::{Base, Context};
 use crate::features::{Features, Position};
 use crate::layout::are_equal;
-use crate::model::{FieldCoder, LocatedField, Model, status};
+use crate::model::{FieldCoder, LocatedField, Model, Template, status};
+use crate::pattern::{Pattern, advance_value, is_advanced};
 use crate::range_coder::RangeEncoder;
 use crate::remainder::RemainderEncoder;
 
@@ -67,28 +68,14 @@ impl ModelEncoder {
         let (mut updated_count, mut other_count) = (0, 0);
         for (old, new) in base.iter().zip(current.iter()) {
             let base = context.load_base(model, position, old);
-            let record_status = choose_status(model, &base, (old, new), tokens);
+            let record_status =
+                choose_status(model, &base, (old, new), transaction_count, (tokens, buffer));
             base.status_tree.encode_symbol(&mut encoder, base.features, record_status);
-            match (record_status, base.template, old, new) {
-                (status::UPDATED, Some(template), Some(old), Some(new))
-                    if template.struct_length.is_some() =>
-                {
-                    for coder in &template.updates {
-                        let window = coder.location.window;
-                        let change = window
-                            .is_changed(old, new)
-                            .then(|| (window.get_token(new), window.read_ordinal(new)));
-                        coder.encode_field(&mut encoder, base.features, change, buffer);
-                    }
-                }
-                (status::UPDATED, Some(template), Some(old), Some(new)) => {
-                    for coder in &template.updates {
-                        let LocatedField { index, field, .. } = coder.location;
-                        let token = &new[tokens[index].clone()];
-                        let change = (!are_equal(&old[base.tokens[index].clone()], token))
-                            .then(|| (token, field.syntax.parse_token(token)));
-                        coder.encode_field(&mut encoder, base.features, change, buffer);
-                    }
+            let pattern = base.template.and_then(|template| template.find_pattern(record_status));
+            match (record_status, pattern, old, new) {
+                (_, Some(Pattern { coded: 0, .. }), ..) => {}
+                (_, Some(pattern), Some(old), Some(new)) => {
+                    encode_update(&mut encoder, base, pattern, (old, new), (tokens, buffer));
                 }
                 (status::REMAINDER, ..) => {
                     remainder[0].push_value(old);
@@ -106,9 +93,9 @@ impl ModelEncoder {
                 }
                 _ => {}
             }
-            updated_count += u32::from(record_status == status::UPDATED);
-            other_count += u32::from(record_status > status::UPDATED);
-            position.advance_record(record_status);
+            updated_count += u32::from(pattern.is_some());
+            other_count += u32::from(pattern.is_none() && record_status != status::UNCHANGED);
+            position.advance_record(record_status, pattern);
         }
         let [base, current] = &remainder;
         if base.is_empty() {
@@ -123,6 +110,35 @@ impl ModelEncoder {
         }
         updated_count > other_count
     }
+}
+
+/// `tokens` has the fields of `new`, unless the template has windows.
+#[inline(always)]
+fn encode_update(
+    encoder: &mut RangeEncoder<'_>,
+    Base { template, features, tokens: old_tokens, .. }: Base<'_>,
+    pattern: Pattern,
+    (old, new): (&[u8], &[u8]),
+    (tokens, buffer): (&[Range<usize>], &mut Vec<u8>),
+) {
+    let template = template.expect("an update has a template");
+    template.start_update(pattern, features, old, old_tokens);
+    for coder in &template.updates {
+        let LocatedField { index, field, bit, window, .. } = coder.location;
+        if pattern.coded & bit == 0 {
+            coder.store_uncoded(features, pattern);
+            continue;
+        }
+        let change = if template.struct_length.is_some() {
+            window.is_changed(old, new).then(|| (window.get_token(new), window.read_ordinal(new)))
+        } else {
+            let token = &new[tokens[index].clone()];
+            (!are_equal(&old[old_tokens[index].clone()], token))
+                .then(|| (token, field.syntax.parse_token(token)))
+        };
+        coder.encode_field(encoder, features, change, buffer);
+    }
+    template.finish_update(pattern, features);
 }
 
 impl FieldCoder {
@@ -153,29 +169,65 @@ fn choose_status(
     model: &Model,
     base: &Base<'_>,
     (old, new): (Option<&[u8]>, Option<&[u8]>),
-    tokens: &mut Vec<Range<usize>>,
+    transaction_count: u64,
+    (tokens, buffer): (&mut Vec<Range<usize>>, &mut Vec<u8>),
 ) -> u8 {
     if old == new {
         return status::UNCHANGED;
     }
     let Some(new) = new else { return status::DELETED };
     if let (Some(template), Some(old)) = (base.template, old) {
-        let mut fixed_fields = template.fixed_fields.iter();
-        let is_update = match template.struct_length {
-            Some(length) => {
-                length == new.len() && fixed_fields.all(|it| !it.window.is_changed(old, new))
+        let exact = match template.struct_length {
+            Some(length) if length == new.len() => compute_pattern(
+                template,
+                |location| location.window.is_changed(old, new),
+                |LocatedField { field, window, .. }, rate| {
+                    advance_value(field.number, window.read_ordinal(old), rate, transaction_count)
+                        == window.read_ordinal(new)
+                },
+            ),
+            None if template.layout.split_record(new, tokens) => {
+                let get_tokens =
+                    |index: usize| (&old[base.tokens[index].clone()], &new[tokens[index].clone()]);
+                compute_pattern(
+                    template,
+                    |location| {
+                        let (old, new) = get_tokens(location.index);
+                        !are_equal(old, new)
+                    },
+                    |location, rate| {
+                        is_advanced(location.field, get_tokens(location.index), rate, transaction_count, buffer)
+                    },
+                )
             }
-            None => {
-                template.layout.split_record(new, tokens)
-                    && fixed_fields.all(|&LocatedField { index, .. }| {
-                        are_equal(&old[base.tokens[index].clone()], &new[tokens[index].clone()])
-                    })
-            }
+            _ => None,
         };
-        if is_update {
-            return status::UPDATED;
+        if let Some(exact) = exact {
+            let index = exact.find_cover(template.patterns.iter().copied());
+            return index.map_or(status::UPDATED, |index| template.first_pattern_status + index as u8);
         }
     }
     let index = model.templates.iter().position(|each| each.layout.split_record(new, tokens));
     index.map_or(status::REMAINDER, |index| status::FIRST_CREATED + index as u8)
+}
+
+/// Returns the exact pattern of an update, or `None` if a field without a coder has changed.
+#[inline(always)]
+fn compute_pattern(
+    template: &Template,
+    is_changed: impl Fn(&LocatedField) -> bool,
+    mut is_advanced: impl FnMut(&LocatedField, i64) -> bool,
+) -> Option<Pattern> {
+    if template.fixed_fields.iter().any(&is_changed) {
+        return None;
+    } else if template.patterns.is_empty() {
+        return Some(Pattern::GENERAL);
+    }
+    let locations = template.updates.iter().map(|coder| &coder.location);
+    let changed = locations.fold(0, |mask, location| mask | (location.bit * u64::from(is_changed(location))));
+    let mut advanced = 0;
+    for (location, rate) in template.rates.iter().filter(|rate| changed & rate.0.bit != 0) {
+        advanced |= location.bit * u64::from(is_advanced(location, *rate));
+    }
+    Some(Pattern { coded: changed & !advanced, advanced })
 }

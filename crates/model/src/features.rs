@@ -2,16 +2,20 @@
 //!
 //! Each layout has one array for a whole delta: `GLOBAL_COUNT` values, and then the old ordinal,
 //! the new ordinal and their fixed-point difference for each field. Until a field is decoded,
-//! the last two are still those of the previous record of that layout.
+//! the last two are still those of the previous record of that layout that had a coded field.
+//! The array ends with two masks, which format 1 lacks: the coded fields of the record's pattern,
+//! and those of all earlier patterns of that layout.
 
 use std::ops::Range;
 
 use crate::layout::{Layout, MAX_FIELDS};
 use crate::number::Number;
+use crate::pattern::Pattern;
 
 pub(crate) const GLOBAL_COUNT: usize = 4;
 pub(crate) const TRANSACTION_COUNT_INDEX: usize = 0;
 pub(crate) const FEATURES_PER_FIELD: usize = 3;
+pub(crate) const MASK_COUNT: usize = 2;
 
 const SLOT_COUNT: usize = count_features(MAX_FIELDS).next_power_of_two();
 
@@ -25,7 +29,7 @@ pub(crate) fn to_slot(index: usize) -> usize {
 }
 
 pub(crate) const fn count_features(field_count: usize) -> usize {
-    GLOBAL_COUNT + FEATURES_PER_FIELD * field_count
+    GLOBAL_COUNT + FEATURES_PER_FIELD * field_count + MASK_COUNT
 }
 
 #[inline]
@@ -49,6 +53,7 @@ pub(crate) struct Position {
     transaction_count: i64,
     record_index: i64,
     previous_status: u8,
+    /// The earlier records that changed, except those whose pattern has no coded field.
     changed_count: i64,
 }
 
@@ -60,10 +65,10 @@ impl Position {
 
     /// Moves past a record. A `status` of 0 means that it is unchanged.
     #[inline]
-    pub fn advance_record(&mut self, status: u8) {
+    pub fn advance_record(&mut self, status: u8, pattern: Option<Pattern>) {
         self.record_index += 1;
         self.previous_status = status;
-        self.changed_count += i64::from(status != 0);
+        self.changed_count += i64::from(pattern.map_or(status != 0, |pattern| pattern.coded != 0));
     }
 
     #[inline]
@@ -90,9 +95,21 @@ pub(crate) fn load_base(
 }
 
 /// Starts a record that is coded without its base.
-pub(crate) fn clear_base(features: &mut [i64], position: Position) {
+pub(crate) fn clear_base(features: &mut [i64], position: Position, field_count: usize) {
     features[..GLOBAL_COUNT].copy_from_slice(&position.to_features());
-    features[GLOBAL_COUNT..].iter_mut().step_by(FEATURES_PER_FIELD).for_each(|old| *old = 0);
+    (0..field_count).for_each(|index| features[get_old_index(index)] = 0);
+}
+
+/// Precedes the fields of an update that has coded ones. `masks` starts with the two masks.
+#[inline(always)]
+pub(crate) fn start_pattern(masks: &mut [i64], pattern: Pattern) {
+    masks[0] = pattern.coded as i64;
+}
+
+/// Follows those fields.
+#[inline(always)]
+pub(crate) fn finish_pattern(masks: &mut [i64], pattern: Pattern) {
+    masks[1] |= if pattern == Pattern::GENERAL { 0 } else { pattern.coded as i64 };
 }
 
 /// Completes the field whose features start `features`. `new` is `None` if its token is unchanged.

@@ -115,10 +115,16 @@ impl<'a> RangeDecoder<'a> {
     }
 
     /// Whether the next symbol's interval ends at or before the cumulative frequency `end`.
-    /// A few multiplications take less time than the division that would give the frequency.
+    /// Its multiplication takes less time than the division of `find_frequency`.
     #[inline]
     pub fn is_below(&self, end: u16) -> bool {
         self.offset < (self.range >> PROBABILITY_BITS) * u64::from(end)
+    }
+
+    /// Returns the cumulative frequency that the next symbol's interval contains.
+    #[inline]
+    pub fn find_frequency(&self) -> u16 {
+        (self.offset / (self.range >> PROBABILITY_BITS)).min((1 << PROBABILITY_BITS) - 1) as u16
     }
 
     /// `is_below` must not hold for `start`.

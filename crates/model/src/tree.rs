@@ -29,6 +29,11 @@ pub(crate) enum Node {
     },
     /// Pairs of a symbol and its weight, the last for `ESCAPE`. Likely symbols come first.
     Leaf(ByteBuf),
+    /// Format 1 lacks it.
+    HasBit {
+        feature: u16,
+        bit: u8,
+    },
 }
 
 struct Branch {
@@ -44,7 +49,8 @@ struct Link {
     branch: u16,
     /// The feature that the branch tests, or the start of the leaf's table in `Tree::entries`.
     index: u16,
-    /// Has an empty interval if it is `ESCAPE`.
+    /// Has an empty interval if it is `ESCAPE`. For a branch, its `symbol` is the number of bits by
+    /// which the feature is shifted left.
     first: Entry,
 }
 
@@ -82,9 +88,12 @@ impl Tree {
         symbol_count: usize,
         depth: usize,
     ) -> Option<Link> {
-        let (feature, low, width) = match *nodes.next().filter(|_| depth <= MAX_DEPTH)? {
-            Node::AtMost { feature, high } => (feature, i64::MIN, high.abs_diff(i64::MIN)),
-            Node::Within { feature, low, width } => (feature, low, width),
+        let (feature, shift, low, width) = match *nodes.next().filter(|_| depth <= MAX_DEPTH)? {
+            Node::AtMost { feature, high } => (feature, 0, i64::MIN, high.abs_diff(i64::MIN)),
+            Node::Within { feature, low, width } => (feature, 0, low, width),
+            Node::HasBit { feature, bit } => {
+                (feature, 63u8.checked_sub(bit)?, i64::MIN, i64::MAX as u64)
+            }
             Node::Leaf(ref pairs) => {
                 let (pairs @ [symbols @ .., [ESCAPE, _]], []) = pairs.as_chunks() else {
                     return None;
@@ -106,7 +115,7 @@ impl Tree {
             self.branches[index].children[side] =
                 self.append_subtree(nodes, symbol_count, depth + 1)?;
         }
-        Some(Link { branch: index as u16, index: feature, first: Entry::default() })
+        Some(Link { branch: index as u16, index: feature, first: Entry { end: 0, symbol: shift } })
     }
 
     /// Each symbol gets a frequency of at least 1.
@@ -131,7 +140,7 @@ impl Tree {
     fn find_leaf(&self, features: &Features) -> Link {
         let mut link = &self.root;
         while let Some(branch) = self.branches.get(usize::from(link.branch)) {
-            let value = features[to_slot(link.index.into())];
+            let value = features[to_slot(link.index.into())].wrapping_shl(link.first.symbol.into());
             if value.wrapping_sub(branch.low) as u64 <= branch.width {
                 link = &branch.children[0];
             } else {
@@ -188,9 +197,9 @@ fn encode_entry(encoder: &mut RangeEncoder<'_>, table: &[Entry], symbol: u8) -> 
 
 #[inline(always)]
 fn decode_entry(decoder: &mut RangeDecoder<'_>, table: &[Entry]) -> u8 {
-    let mut start = 0;
+    let (frequency, mut start) = (decoder.find_frequency(), 0);
     for entry in table {
-        if decoder.is_below(entry.end) || entry.end == 1 << PROBABILITY_BITS {
+        if frequency < entry.end {
             decoder.consume_interval(start, entry.end);
             return entry.symbol;
         }

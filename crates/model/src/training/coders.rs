@@ -1,7 +1,7 @@
 //! Learns one field's coder: its reference, its alphabet and its tree.
 
 use super::alphabets::{Observation, SYMBOL_BITS, learn_alphabet};
-use super::rows::Rows;
+use super::rows::FieldRows;
 use super::take_evenly;
 use super::trees::{Column, estimate_tree_cost, learn_tree};
 use crate::alphabet::{Alphabet, Anchor, StoredAlphabet, UNCHANGED};
@@ -19,13 +19,12 @@ type Reference = Option<u16>;
 
 pub(super) fn learn_coder(
     layout: &Layout,
-    rows: &Rows<'_>,
-    field_index: usize,
+    rows: &FieldRows<'_>,
     penalty: f32,
 ) -> StoredCoder {
-    let learner = CoderLearner { layout, rows, field_index };
+    let learner = CoderLearner { layout, rows, field_index: rows.field_index };
     let (all_rows, columns): (Vec<_>, _) =
-        ((0..rows.len()).collect(), rows.create_columns(field_index));
+        ((0..rows.len()).collect(), rows.create_columns());
     let reference = learner.choose_reference(&all_rows, &columns);
     let (alphabet, symbols, _) = learner.assign_symbols(&all_rows, reference);
     StoredCoder { alphabet, tree: learn_tree(&columns, &symbols, penalty) }
@@ -33,7 +32,7 @@ pub(super) fn learn_coder(
 
 struct CoderLearner<'a> {
     layout: &'a Layout,
-    rows: &'a Rows<'a>,
+    rows: &'a FieldRows<'a>,
     field_index: usize,
 }
 
@@ -41,10 +40,10 @@ impl<'a> CoderLearner<'a> {
     /// Returns `None` if the field is unchanged in `row`.
     fn observe_row(&self, row: usize, reference: Reference) -> Option<Observation<'a>> {
         let Self { layout, rows, field_index } = *self;
-        let token = rows.get_token(row, field_index)?;
+        let token = rows.get_token(row)?;
         let anchor = Anchor {
-            reference: reference.map_or(0, |it| rows.get_feature(row, field_index, it.into())),
-            transaction_count: rows.get_feature(row, field_index, TRANSACTION_COUNT_INDEX),
+            reference: reference.map_or(0, |it| rows.get_feature(row, it.into())),
+            transaction_count: rows.get_feature(row, TRANSACTION_COUNT_INDEX),
         };
         let value = layout.fields[field_index].syntax.parse_token(token);
         Some(Observation { token, value, anchor })
@@ -85,11 +84,11 @@ impl<'a> CoderLearner<'a> {
     fn choose_reference(&self, all_rows: &[usize], columns: &[Column]) -> Reference {
         let Self { layout, rows, field_index } = *self;
         let get_fraction_bits = |index: usize| layout.fields[index].syntax.get_fraction_bits();
-        let others = (rows.list_nearby_fields(field_index))
+        let others = (rows.list_nearby_fields())
             .filter(|&other| get_fraction_bits(other) == get_fraction_bits(field_index))
             .map(|it| if it <= field_index { get_new_index(it) } else { get_old_index(it) });
         let old_value = Some(get_old_index(field_index) as u16);
-        let is_changed = |&row: &usize| rows.get_token(row, field_index).is_some();
+        let is_changed = |&row: &usize| rows.get_token(row).is_some();
         let changed_rows: Vec<_> = all_rows.iter().copied().filter(is_changed).collect();
         let probes = take_evenly(&changed_rows, REFERENCE_ROWS);
         let best = ([old_value, None].into_iter().chain(others.map(|it| Some(it as u16))))

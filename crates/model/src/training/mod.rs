@@ -3,6 +3,7 @@
 mod alphabets;
 mod coders;
 mod layouts;
+mod patterns;
 mod rows;
 mod shapes;
 mod structs;
@@ -12,10 +13,12 @@ use leasehold_protocol::{DeltaEncoder, RecordSet};
 
 use self::coders::learn_coder;
 use self::layouts::learn_layouts;
+use self::patterns::learn_patterns;
 use self::rows::{Rows, collect_rows};
 use self::trees::{learn_tree, to_weight};
 use crate::layout::Layout;
 use crate::model::{StoredModel, StoredTemplate, status};
+use crate::pattern::StoredPatterns;
 use crate::{Change, MAX_MODEL_BYTES, Model, ModelEncoder};
 
 /// More samples than this gain little, and training takes longer.
@@ -86,10 +89,10 @@ pub fn train_model(samples: &[Sample]) -> Model {
     let probes = take_evenly(samples, 64);
     // Binary records of varying length may fit a struct's layout only by chance.
     let candidates = [learn_model(&layouts, samples), learn_model(&[], &probes)];
-    let models = candidates.into_iter().flatten().flat_map(|stored| {
+    let models = candidates.into_iter().flatten().flat_map(|(stored, patterns)| {
         [false, true].map(|is_remainder_compressible| {
             let encoding =
-                StoredModel { is_remainder_compressible, ..stored.clone() }.to_encoding();
+                StoredModel { is_remainder_compressible, ..stored.clone() }.to_encoding(&patterns);
             let model = Model::from_encoding(encoding).expect("training makes valid models");
             let factor = 1.0 + MIN_COMPRESSOR_GAIN * f64::from(u8::from(is_remainder_compressible));
             ((factor * count_charged_bytes(Some(&model), &probes, 0) as f64) as usize, model)
@@ -120,27 +123,28 @@ fn take_evenly<T: Clone>(elements: &[T], max_count: usize) -> Vec<T> {
 }
 
 /// Returns `None` if even a model without trees is too large.
-fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<StoredModel> {
-    let (templates, others) = collect_rows(layouts, samples);
+fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<(StoredModel, Vec<StoredPatterns>)> {
+    let patterns = learn_patterns(layouts, samples);
+    let (templates, others) = collect_rows(layouts, &patterns, samples);
     let mut status_counts = vec![0.0; usize::from(status::FIRST_CREATED) + layouts.len()];
     for rows in templates.iter().map(|template| &template.statuses).chain(&others) {
-        rows.statuses.iter().for_each(|&symbol| status_counts[usize::from(symbol)] += 1.0);
+        for &symbol in &rows.statuses {
+            status_counts.get_mut(usize::from(symbol)).into_iter().for_each(|count| *count += 1.0);
+        }
     }
     let learn_with_penalty = |penalty| {
         let learn_status =
-            |rows: &Rows<'_>| learn_tree(&rows.create_columns(0), &rows.statuses, penalty);
+            |rows: &Rows<'_>| learn_tree(&rows.select_all(0).create_columns(), &rows.statuses, penalty);
         let templates = layouts.iter().zip(&templates).map(|(layout, rows)| {
-            let (updates, fields) = (&rows.updates, 0..layout.fields.len());
-            let has_changed =
-                |index| (0..updates.len()).any(|row| updates.get_token(row, index).is_some());
+            let fields = 0..layout.fields.len();
             let learn_update =
-                |index| has_changed(index).then(|| learn_coder(layout, updates, index, penalty));
+                |index| Some(learn_coder(layout, &rows.updates.select_coded(index)?, penalty));
             StoredTemplate {
                 layout: layout.clone(),
                 status: learn_status(&rows.statuses),
                 updates: fields.clone().map(learn_update).collect(),
                 creations: fields
-                    .map(|index| learn_coder(layout, &rows.creations, index, penalty))
+                    .map(|index| learn_coder(layout, &rows.creations.select_all(index), penalty))
                     .collect(),
             }
         });
@@ -151,8 +155,7 @@ fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<StoredModel> {
             is_remainder_compressible: false,
         }
     };
-    PENALTIES
-        .into_iter()
-        .map(learn_with_penalty)
-        .find(|model| model.to_encoding().len() <= MAX_MODEL_BYTES)
+    let mut models = PENALTIES.into_iter().map(learn_with_penalty);
+    let model = models.find(|model| model.to_encoding(&patterns).len() <= MAX_MODEL_BYTES)?;
+    Some((model, patterns))
 }

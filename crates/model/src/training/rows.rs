@@ -3,13 +3,15 @@
 use std::ops::Range;
 
 use super::Sample;
+use super::patterns::compute_pattern;
 use super::trees::Column;
 use crate::features::{
-    FEATURES_PER_FIELD, GLOBAL_COUNT, Position, clear_base, count_features, get_old_index,
+    FEATURES_PER_FIELD, GLOBAL_COUNT, MASK_COUNT, finish_pattern, start_pattern, Position, clear_base, count_features, get_old_index,
     load_base, store_field,
 };
 use crate::layout::Layout;
 use crate::model::status;
+use crate::pattern::{Pattern, SHARED_BIT_INDEX, StoredPatterns, get_field_bit};
 
 /// A tree tests the fields within this distance of its own.
 const FIELD_DISTANCE: usize = 12;
@@ -41,36 +43,20 @@ impl<'a> Rows<'a> {
         size_of_val(&self.before[..]) + size_of_val(&self.after[..]) + size_of_val(&self.tokens[..])
     }
 
-    pub fn get_token(&self, row: usize, field_index: usize) -> Option<&'a [u8]> {
-        self.tokens[row * self.field_count + field_index]
+    /// A status counts as field 0.
+    pub fn select_all(&self, field_index: usize) -> FieldRows<'_> {
+        FieldRows { rows: self, field_index, indexes: (0..self.len()).collect() }
     }
 
-    /// Returns a feature as the coder of field `field_index` sees it.
-    pub fn get_feature(&self, row: usize, field_index: usize, feature: usize) -> i64 {
-        let is_decoded = (GLOBAL_COUNT..get_old_index(field_index)).contains(&feature);
-        let values = if is_decoded { &self.after } else { &self.before };
-        values[row * count_features(self.field_count) + feature]
-    }
-
-    pub fn list_nearby_fields(&self, field_index: usize) -> Range<usize> {
-        let start = field_index.saturating_sub(FIELD_DISTANCE);
-        start..self.field_count.min(start + 2 * FIELD_DISTANCE + 1)
-    }
-
-    /// Returns the features that the tree of field `field_index` may test. A status is field 0.
-    pub fn create_columns(&self, field_index: usize) -> Vec<Column> {
-        let Range { start, end } = self.list_nearby_fields(field_index);
-        let features = (0..GLOBAL_COUNT).chain(get_old_index(start)..get_old_index(end));
-        // Of the previous record, only the same field tends to say anything.
-        let is_useful = |&feature: &usize| {
-            feature < get_old_index(field_index + 1)
-                || (feature - GLOBAL_COUNT).is_multiple_of(FEATURES_PER_FIELD)
-        };
-        let create_column = |feature| {
-            let values = (0..self.len()).map(|row| self.get_feature(row, field_index, feature));
-            Column::from_values(feature, values)
-        };
-        features.filter(is_useful).filter_map(create_column).collect()
+    /// Returns the updates whose pattern codes a field, or `None` if none changes it. A field that
+    /// has only advanced gets all updates, in case its rate changes.
+    pub fn select_coded(&self, field_index: usize) -> Option<FieldRows<'_>> {
+        let all = self.select_all(field_index);
+        let mask_index = get_old_index(self.field_count);
+        let is_coded =
+            |&row: &usize| all.get_feature(row, mask_index) as u64 & get_field_bit(field_index) != 0;
+        let coded = FieldRows { indexes: (0..self.len()).filter(is_coded).collect(), ..all };
+        [coded, all].into_iter().find(|rows| (0..rows.len()).any(|row| rows.get_token(row).is_some()))
     }
 
     fn push_status(&mut self, features: &[i64], record_status: u8) {
@@ -94,6 +80,57 @@ impl<'a> Rows<'a> {
     }
 }
 
+/// The rows that one coder learns from.
+pub(super) struct FieldRows<'a> {
+    rows: &'a Rows<'a>,
+    pub field_index: usize,
+    indexes: Vec<usize>,
+}
+
+impl<'a> FieldRows<'a> {
+    pub fn len(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub fn get_token(&self, row: usize) -> Option<&'a [u8]> {
+        self.rows.tokens[self.indexes[row] * self.rows.field_count + self.field_index]
+    }
+
+    /// Returns a feature as the coder sees it.
+    pub fn get_feature(&self, row: usize, feature: usize) -> i64 {
+        let is_decoded = (GLOBAL_COUNT..get_old_index(self.field_index)).contains(&feature);
+        let values = if is_decoded { &self.rows.after } else { &self.rows.before };
+        values[self.indexes[row] * count_features(self.rows.field_count) + feature]
+    }
+
+    pub fn list_nearby_fields(&self) -> Range<usize> {
+        let start = self.field_index.saturating_sub(FIELD_DISTANCE);
+        start..self.rows.field_count.min(start + 2 * FIELD_DISTANCE + 1)
+    }
+
+    /// Returns the features that the coder's tree may test.
+    pub fn create_columns(&self) -> Vec<Column> {
+        let Range { start, end } = self.list_nearby_fields();
+        let features = (0..GLOBAL_COUNT).chain(get_old_index(start)..get_old_index(end));
+        // Of the previous record, only the same field tends to say anything.
+        let is_useful = |&feature: &usize| {
+            feature < get_old_index(self.field_index + 1)
+                || (feature - GLOBAL_COUNT).is_multiple_of(FEATURES_PER_FIELD)
+        };
+        let list_values = |feature| (0..self.len()).map(move |row| self.get_feature(row, feature));
+        let create_column = |feature| Column::from_values(feature, list_values(feature));
+        let mut columns: Vec<_> = features.filter(is_useful).filter_map(create_column).collect();
+        let mask_index = get_old_index(self.rows.field_count);
+        for feature in mask_index..mask_index + MASK_COUNT {
+            let masks: Vec<_> = list_values(feature).collect();
+            let bits = start.min(SHARED_BIT_INDEX)..end.min(SHARED_BIT_INDEX + 1);
+            columns.extend(bits.filter_map(|bit| Column::from_bit(feature, bit as u8, &masks)));
+        }
+        columns.extend(create_column(mask_index));
+        columns
+    }
+}
+
 pub(super) struct TemplateRows<'a> {
     pub statuses: Rows<'a>,
     pub updates: Rows<'a>,
@@ -103,6 +140,7 @@ pub(super) struct TemplateRows<'a> {
 /// Returns the rows of each layout, and the statuses of absent bases and of those without a layout.
 pub(super) fn collect_rows<'a>(
     layouts: &[Layout],
+    patterns: &[StoredPatterns],
     samples: &'a [Sample],
 ) -> (Vec<TemplateRows<'a>>, [Rows<'a>; 2]) {
     let mut templates: Vec<_> = (layouts.iter())
@@ -135,10 +173,19 @@ pub(super) fn collect_rows<'a>(
         for (old, new) in sample.base.iter().zip(sample.current.iter()) {
             let old_match = find_layout(old, &mut old_tokens);
             let new_match = find_layout(new.filter(|_| old != new), &mut new_tokens);
+            let mut pattern = None;
             let record_status = match (old_match, new_match) {
                 _ if old == new => status::UNCHANGED,
                 _ if new.is_none() => status::DELETED,
-                (Some((old_index, _)), Some((index, _))) if old_index == index => status::UPDATED,
+                (Some((old_index, old)), Some((index, new))) if old_index == index => {
+                    let StoredPatterns { rates, patterns } = &patterns[index];
+                    let tokens = (old_tokens.iter().zip(&new_tokens))
+                        .map(|(left, right): (&Range<usize>, &Range<usize>)| (&old[left.clone()], &new[right.clone()]));
+                    let exact = compute_pattern(&layouts[index], rates, tokens, sample.transaction_count);
+                    let cover = exact.find_cover(patterns.iter().map(|&(cover, _)| cover));
+                    pattern = Some(cover.map_or(Pattern::GENERAL, |cover| patterns[cover].0));
+                    cover.map_or(status::UPDATED, |cover| status::FIRST_CREATED + (layouts.len() + cover) as u8)
+                }
                 (_, Some((index, _))) => status::FIRST_CREATED + index as u8,
                 (_, None) => status::REMAINDER,
             };
@@ -147,30 +194,35 @@ pub(super) fn collect_rows<'a>(
                 templates[index].statuses.push_status(&features[index], record_status);
             } else {
                 others[usize::from(old.is_some())]
-                    .push_status(&position.to_features(), record_status);
+                    .push_status(&[&position.to_features()[..], &[0; MASK_COUNT]].concat(), record_status);
             }
             if let Some((index, new)) = new_match {
                 let (rows, layout, features) =
                     (&mut templates[index], &layouts[index], &mut features[index]);
                 let tokens = new_tokens.iter().map(|token: &Range<usize>| &new[token.clone()]);
                 let mut push_creation = |features: &mut [i64]| {
-                    clear_base(features, position);
+                    clear_base(features, position, layout.fields.len());
                     rows.creations.push_fields(features, layout, tokens.clone().map(Some));
                 };
-                match old.filter(|_| record_status == status::UPDATED) {
+                match old.zip(pattern) {
                     None => push_creation(features),
-                    Some(old) => {
+                    Some((old, pattern)) => {
                         if rows.updates.len().is_multiple_of(CREATION_PERIOD) {
                             push_creation(&mut features.clone());
                         }
                         let changes = tokens.zip(&old_tokens).map(|(token, old_token)| {
                             Some(token).filter(|&token| *token != old[old_token.clone()])
                         });
+                        // An update without coded fields leaves the features as they are.
+                        let features = if pattern.coded == 0 { &mut features.clone() } else { features };
+                        let mask_index = get_old_index(layout.fields.len());
+                        start_pattern(&mut features[mask_index..], pattern);
                         rows.updates.push_fields(features, layout, changes);
+                        finish_pattern(&mut features[mask_index..], pattern);
                     }
                 }
             }
-            position.advance_record(record_status);
+            position.advance_record(record_status, pattern);
         }
     }
     (templates, others)

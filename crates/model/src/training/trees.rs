@@ -65,6 +65,8 @@ pub(super) struct Column {
     /// The greatest value of each group. The last group is open.
     bounds: Vec<i64>,
     groups: Vec<u8>,
+    /// If present, the values are this bit of the feature, inverted.
+    bit: Option<u8>,
 }
 
 impl Column {
@@ -88,7 +90,14 @@ impl Column {
         }
         let find_group = |value| bounds.partition_point(|&bound| bound < value) as u8;
         let groups = values.into_iter().map(find_group).collect();
-        (!bounds.is_empty()).then_some(Self { feature: feature as u16, bounds, groups })
+        (!bounds.is_empty()).then_some(Self { feature: feature as u16, bounds, groups, bit: None })
+    }
+
+    /// Returns `None` if `bit` is the same in all `masks`.
+    pub fn from_bit(feature: usize, bit: u8, masks: &[i64]) -> Option<Self> {
+        let groups: Vec<_> = masks.iter().map(|mask| (!mask >> bit & 1) as u8).collect();
+        (groups.contains(&0) && groups.contains(&1))
+            .then(|| Self { feature: feature as u16, bounds: vec![0], groups, bit: Some(bit) })
     }
 }
 
@@ -155,8 +164,9 @@ impl<'a> Learner<'a> {
     /// Returns the cost of its two subtrees.
     fn append_branch(&mut self, split: Split, rows: Vec<u32>, depth: usize) -> f32 {
         let Split { column, first, last } = split;
-        let Column { feature, ref bounds, ref groups } = self.columns[column];
+        let Column { feature, ref bounds, ref groups, bit } = self.columns[column];
         self.nodes.push(match first.checked_sub(1).map(|previous| bounds[previous] + 1) {
+            None if let Some(bit) = bit => Node::HasBit { feature, bit },
             None => Node::AtMost { feature, high: bounds[last] },
             Some(low) => Node::Within { feature, low, width: bounds[last].abs_diff(low) },
         });
