@@ -12,6 +12,8 @@ import { computeQuantile, listBlocks, PHASES, readEvents } from "./timeline.mjs"
 const SAMPLE_INTERVAL_MS = 250;
 /** Threads that use less of a core in total are not printed. */
 const MIN_CORES = 0.25;
+/** About 5 s. */
+const SERIES_BLOCKS = 12;
 const PRINTED_METRICS = ["direct_write_p99_s", "join_p99_s", "leave_p99_s", "applied_p99_ms"];
 
 const [binary, scenario, ...benchOptions] = process.argv.slice(2);
@@ -66,6 +68,19 @@ const latePercent = (100 * sumValues(blocks.map((block) => block.lateCount))) / 
 console.log(
   `checkpoints/block ${Math.round(checkpointCount / blocks.length)}, late ${latePercent.toFixed(1)}%`,
 );
+
+console.log(`means of ${SERIES_BLOCKS} blocks: 1,000 checkpoints, % late, seal ms, commit ms after it`);
+const getEndMs = (block, phase) => block.phases[phase].at(-1)?.offsetMs ?? 0;
+const series = Array.from({ length: blocks.length / SERIES_BLOCKS }, (_, index) => {
+  const group = blocks.slice(index * SERIES_BLOCKS, (index + 1) * SERIES_BLOCKS);
+  const computeMean = (getValue) => sumValues(group.map(getValue)) / group.length;
+  const count = computeMean((block) => block.checkpointCount);
+  const lateShare = computeMean((block) => block.lateCount) / count;
+  const sealMs = computeMean((block) => getEndMs(block, "seal"));
+  const commitMs = computeMean((block) => getEndMs(block, "commit")) - sealMs;
+  return [count / 1000, 100 * lateShare, sealMs, commitMs].map(Math.round).join("/");
+});
+console.log(series.join(" "));
 
 console.log("threads: count; % user, kernel, disk, queued for a core");
 const windowS = (endMs - startMs) / 1000;

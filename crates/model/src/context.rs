@@ -4,7 +4,10 @@
 
 use std::ops::Range;
 
-use crate::features::{Features, GLOBAL_COUNT, Position, TRANSACTION_COUNT_INDEX, clear_base, finish_pattern, start_pattern, store_field, to_slot};
+use crate::features::{
+    Features, GLOBAL_COUNT, Position, TRANSACTION_COUNT_INDEX, clear_base, finish_pattern,
+    start_pattern, store_field, to_slot,
+};
 use crate::model::{FieldCoder, LocatedField, Model, Template};
 use crate::pattern::{Pattern, advance_value};
 use crate::tree::Tree;
@@ -71,7 +74,13 @@ fn select_features(features: &mut [i64], first_feature: usize) -> &mut Features 
 
 impl Template {
     #[inline(always)]
-    fn load_fields(&self, fields: &[LocatedField], features: &mut Features, base: &[u8], tokens: &[Range<usize>]) {
+    fn load_fields(
+        &self,
+        fields: &[LocatedField],
+        features: &mut Features,
+        base: &[u8],
+        tokens: &[Range<usize>],
+    ) {
         if self.struct_length.is_some() {
             for location in fields {
                 features[to_slot(location.old_index)] = location.window.read_ordinal(base);
@@ -86,7 +95,13 @@ impl Template {
 
     /// Precedes the fields of an update whose `pattern` has coded ones. No other changes a feature.
     #[inline(always)]
-    pub fn start_update(&self, pattern: Pattern, features: &mut Features, base: &[u8], tokens: &[Range<usize>]) {
+    pub fn start_update(
+        &self,
+        pattern: Pattern,
+        features: &mut Features,
+        base: &[u8],
+        tokens: &[Range<usize>],
+    ) {
         self.load_fields(&self.context_fields, features, base, tokens);
         start_pattern(&mut features[to_slot(self.mask_index)..], pattern);
     }

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use leasehold_protocol::limits::{MAX_DELEGATION_BYTES, MAX_RECORD_BYTES};
-use leasehold_protocol::prefetch::prefetch_range;
 use leasehold_protocol::{Error, RecordIndex, RecordSet};
 
 use crate::alphabet::UNCHANGED;
@@ -15,9 +14,6 @@ use crate::model::{FieldCoder, Model, Template, status};
 use crate::pattern::{Pattern, advance_value};
 use crate::range_coder::RangeDecoder;
 use crate::remainder::decode_records;
-
-/// The hardware's prefetcher keeps up with the rest of a larger buffer.
-const MAX_PREFETCH_BYTES: usize = 8 * 1024;
 
 thread_local! {
     /// With a buffer for one record. Nothing in them outlasts a delta.
@@ -48,56 +44,69 @@ impl Model {
         context.start_delta(self);
         let mut decoder = RangeDecoder::new(delta);
         let mut position = Position::new(transaction_count);
-        let mut records = RecordSet::with_capacity(base.len(), base.get_value_bytes());
-        // A ledger node last used both buffers at least a block ago, so neither is in any cache.
-        for (_, data) in [base.get_buffers(), records.get_buffers()] {
-            prefetch_range(data.as_ptr(), base.get_value_bytes().min(MAX_PREFETCH_BYTES));
-        }
+        // A ledger node last used the base at least a block ago. One copy overlaps its cache misses.
+        let mut records = base.to_compact();
         let (mut changed, mut remainder) = (Vec::with_capacity(base.len()), Vec::new());
+        let mut replaced_bytes = 0;
         for (index, old) in (0..).zip(base.iter()) {
             let Base { template, status_tree, features, tokens } =
                 context.load_base(self, position, old);
             let record_status = status_tree.decode_symbol(&mut decoder, features);
             let pattern = template.and_then(|template| template.find_pattern(record_status));
+            let record_position = position;
+            position.advance_record(record_status, pattern);
+            if record_status == status::UNCHANGED {
+                continue;
+            }
+            changed.push(index);
             value.clear();
-            match (record_status, pattern) {
+            let is_present = match (record_status, pattern) {
                 (_, Some(pattern)) if template?.struct_length.is_some() => {
-                    records.push_value(old);
                     let record = records.get_value_mut(index)?;
                     if pattern.coded == 0 {
                         advance_struct(template?, pattern, transaction_count, (old?, record));
                     } else {
                         update_struct(&mut decoder, template?, pattern, features, (old?, record))?;
                     }
+                    continue;
+                }
+                (_, Some(pattern @ Pattern { coded: 0, .. })) => {
+                    advance_tokens(template?, pattern, transaction_count, (old?, tokens), value);
+                    true
                 }
                 (_, Some(pattern)) => {
-                    if pattern.coded == 0 {
-                        advance_tokens(template?, pattern, transaction_count, (old?, tokens), value);
-                    } else {
-                        decode_update(&mut decoder, template?, pattern, features, (old?, tokens), value)?;
-                    }
-                    records.push_value(Some(value));
+                    decode_update(
+                        &mut decoder,
+                        template?,
+                        pattern,
+                        features,
+                        (old?, tokens),
+                        value,
+                    )?;
+                    true
                 }
-                (status::UNCHANGED, _) => records.push_value(old),
-                (status::UPDATED, _) => return None,
-                (status::DELETED, _) => records.push_value(None),
+                (status::UNCHANGED | status::UPDATED, _) => return None,
+                (status::DELETED, _) => false,
                 (status::REMAINDER, _) => {
                     remainder.push(index);
-                    records.push_value(None);
+                    false
                 }
                 (status::FIRST_CREATED.., _) => {
                     let template =
                         &self.templates[usize::from(record_status - status::FIRST_CREATED)];
-                    let features = context.start_creation(template, position);
+                    let features = context.start_creation(template, record_position);
                     decode_creation(&mut decoder, template, features, value)?;
-                    records.push_value(Some(value));
+                    true
                 }
-            }
-            if value.len() > MAX_RECORD_BYTES || records.get_value_bytes() > MAX_DELEGATION_BYTES {
+            };
+            replaced_bytes += value.len();
+            if value.len() > MAX_RECORD_BYTES || replaced_bytes > MAX_DELEGATION_BYTES {
                 return None;
             }
-            changed.extend((record_status != status::UNCHANGED).then_some(index));
-            position.advance_record(record_status, pattern);
+            records.relocate_value(index, is_present.then_some(value));
+        }
+        if records.get_value_bytes() > MAX_DELEGATION_BYTES {
+            return None;
         }
         if !remainder.is_empty() {
             let is_compressed = decoder.decode_uniform(2) == 1;
@@ -111,15 +120,20 @@ impl Model {
                 .for_each(|(&index, new)| records.set_value(index, new));
         }
         // The ledger keeps these records, so they must not have spare capacity.
-        let is_exact = remainder.is_empty() && records.get_value_bytes() == base.get_value_bytes();
-        Some((if is_exact { records } else { RecordSet::copy_values(records.iter()) }, changed))
+        Some((records.into_compact(), changed))
     }
 }
 
 /// `record` is a copy of `base`.
 #[inline(always)]
-fn advance_struct(template: &Template, pattern: Pattern, transaction_count: u64, (base, record): (&[u8], &mut [u8])) {
-    for (location, rate) in template.rates.iter().filter(|rate| pattern.advanced & rate.0.bit != 0) {
+fn advance_struct(
+    template: &Template,
+    pattern: Pattern,
+    transaction_count: u64,
+    (base, record): (&[u8], &mut [u8]),
+) {
+    for (location, rate) in template.rates.iter().filter(|rate| pattern.advanced & rate.0.bit != 0)
+    {
         let old = location.window.read_ordinal(base);
         let value = advance_value(location.field.number, old, *rate, transaction_count);
         location.window.write_ordinal(record, value);
@@ -134,7 +148,8 @@ fn advance_tokens(
     output: &mut Vec<u8>,
 ) {
     let mut copied_length = 0;
-    for (location, rate) in template.rates.iter().filter(|rate| pattern.advanced & rate.0.bit != 0) {
+    for (location, rate) in template.rates.iter().filter(|rate| pattern.advanced & rate.0.bit != 0)
+    {
         let (Field { syntax, number }, token) = (location.field, &tokens[location.index]);
         output.extend_from_slice(&base[copied_length..token.start]);
         copied_length = token.end;

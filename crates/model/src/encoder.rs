@@ -196,7 +196,13 @@ fn choose_status(
                         !are_equal(old, new)
                     },
                     |location, rate| {
-                        is_advanced(location.field, get_tokens(location.index), rate, transaction_count, buffer)
+                        is_advanced(
+                            location.field,
+                            get_tokens(location.index),
+                            rate,
+                            transaction_count,
+                            buffer,
+                        )
                     },
                 )
             }
@@ -204,7 +210,8 @@ fn choose_status(
         };
         if let Some(exact) = exact {
             let index = exact.find_cover(template.patterns.iter().copied());
-            return index.map_or(status::UPDATED, |index| template.first_pattern_status + index as u8);
+            return index
+                .map_or(status::UPDATED, |index| template.first_pattern_status + index as u8);
         }
     }
     let index = model.templates.iter().position(|each| each.layout.split_record(new, tokens));
@@ -224,7 +231,8 @@ fn compute_pattern(
         return Some(Pattern::GENERAL);
     }
     let locations = template.updates.iter().map(|coder| &coder.location);
-    let changed = locations.fold(0, |mask, location| mask | (location.bit * u64::from(is_changed(location))));
+    let changed =
+        locations.fold(0, |mask, location| mask | (location.bit * u64::from(is_changed(location))));
     let mut advanced = 0;
     for (location, rate) in template.rates.iter().filter(|rate| changed & rate.0.bit != 0) {
         advanced |= location.bit * u64::from(is_advanced(location, *rate));

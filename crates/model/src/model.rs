@@ -6,7 +6,9 @@ use leasehold_protocol::{Error, check_limit};
 use serde::{Deserialize, Serialize};
 
 use crate::alphabet::{Alphabet, StoredAlphabet};
-use crate::features::{GLOBAL_COUNT, MASK_COUNT, count_features, get_difference_index, get_old_index};
+use crate::features::{
+    GLOBAL_COUNT, MASK_COUNT, count_features, get_difference_index, get_old_index,
+};
 use crate::layout::{Field, Layout};
 use crate::pattern::{MAX_PATTERNS, Pattern, SHARED_BIT_INDEX, StoredPatterns, get_field_bit};
 use crate::tree::{Node, Tree};
@@ -148,17 +150,20 @@ impl Model {
     pub fn from_encoding(encoding: Bytes) -> Result<Self, Error> {
         check_limit("the model's size in bytes", encoding.len(), MAX_MODEL_BYTES)?;
         let parts = match &encoding[..] {
-            [1, fields @ ..] => Some(decode_value(fields)?).filter(StoredModel::fits_format_1).map(|stored| {
-                let patterns = vec![StoredPatterns::default(); stored.templates.len()];
-                (stored, patterns)
-            }),
+            [1, fields @ ..] => {
+                Some(decode_value(fields)?).filter(StoredModel::fits_format_1).map(|stored| {
+                    let patterns = vec![StoredPatterns::default(); stored.templates.len()];
+                    (stored, patterns)
+                })
+            }
             [PATTERN_FORMAT, fields @ ..] => Some(decode_value(fields)?),
             _ => {
                 let message = format!("the model's format version is not 1 to {PATTERN_FORMAT}");
                 return Err(Error::Malformed(message));
             }
         };
-        parts.and_then(|(stored, patterns)| Self::from_stored(stored, patterns, encoding.clone()))
+        parts
+            .and_then(|(stored, patterns)| Self::from_stored(stored, patterns, encoding.clone()))
             .ok_or_else(|| Error::Malformed("the model's tables are not consistent".to_owned()))
     }
 
@@ -166,7 +171,11 @@ impl Model {
         &self.encoding
     }
 
-    fn from_stored(stored: StoredModel, patterns: Vec<StoredPatterns>, encoding: Bytes) -> Option<Self> {
+    fn from_stored(
+        stored: StoredModel,
+        patterns: Vec<StoredPatterns>,
+        encoding: Bytes,
+    ) -> Option<Self> {
         let StoredModel { templates, status_weights, other_statuses, is_remainder_compressible } =
             stored;
         if templates.len() > MAX_TEMPLATES
@@ -177,7 +186,8 @@ impl Model {
         }
         let mut feature_count = 0;
         let templates = templates.into_iter().zip(patterns).map(|(template, patterns)| {
-            let template = Template::from_stored(template, patterns, &status_weights, feature_count)?;
+            let template =
+                Template::from_stored(template, patterns, &status_weights, feature_count)?;
             feature_count += count_features(template.layout.fields.len());
             Some(template)
         });
@@ -212,7 +222,11 @@ impl Template {
         }
         let feature_count = count_features(field_count);
         let find_rate = |index: usize| {
-            rates.get(index).copied().flatten().filter(|_| index < SHARED_BIT_INDEX && updates[index].is_some())
+            rates
+                .get(index)
+                .copied()
+                .flatten()
+                .filter(|_| index < SHARED_BIT_INDEX && updates[index].is_some())
         };
         let (patterns, pattern_weights): (Vec<_>, Vec<_>) = patterns.into_iter().unzip();
         let rate_indexes = (0..field_count).filter(|&index| find_rate(index).is_some());
@@ -241,7 +255,8 @@ impl Template {
         let coded =
             updates.iter().enumerate().filter_map(|(index, coder)| Some((index, coder.as_ref()?)));
         let fixed_indexes = (0..field_count).filter(|&index| updates[index].is_none());
-        let status = Tree::from_nodes(&status, &[status_weights, &pattern_weights].concat(), feature_count)?;
+        let status =
+            Tree::from_nodes(&status, &[status_weights, &pattern_weights].concat(), feature_count)?;
         let mut update_coders: Vec<_> = coded.map(load_coder).collect::<Option<_>>()?;
         let mut creations: Vec<_> =
             creations.iter().enumerate().map(load_coder).collect::<Option<_>>()?;
@@ -256,10 +271,14 @@ impl Template {
         // An update derives a field's other features from its old value.
         let is_context = |&index: &usize| {
             let features = &is_used[get_old_index(index)..get_old_index(index + 1)];
-            features[0] || updates[index].is_some() && features.contains(&true) || find_rate(index).is_some()
+            features[0]
+                || updates[index].is_some() && features.contains(&true)
+                || find_rate(index).is_some()
         };
-        let (status_indexes, context_indexes): (Vec<_>, Vec<_>) = (0..field_count).filter(is_context)
-            .partition(|&index| status.list_features().any(|feature| feature == get_old_index(index)));
+        let (status_indexes, context_indexes): (Vec<_>, Vec<_>) =
+            (0..field_count).filter(is_context).partition(|&index| {
+                status.list_features().any(|feature| feature == get_old_index(index))
+            });
         let keeps_length = update_coders.iter().all(|coder| coder.alphabet.has_one_width());
         Some(Self {
             first_feature,
@@ -269,7 +288,9 @@ impl Template {
             mask_index: get_old_index(field_count),
             first_pattern_status: status_weights.len() as u8,
             patterns,
-            rates: (0..field_count).filter_map(|index| Some((locate_field(index), find_rate(index)?))).collect(),
+            rates: (0..field_count)
+                .filter_map(|index| Some((locate_field(index), find_rate(index)?)))
+                .collect(),
             fixed_fields: fixed_indexes.map(locate_field).collect(),
             status,
             updates: update_coders,

@@ -21,8 +21,9 @@ pub(crate) fn get_field_bit(field_index: usize) -> u64 {
 }
 
 /// Has one bit per field in each mask. A field in neither is unchanged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(crate) struct Pattern {
     /// The fields that have a symbol, which may also be `UNCHANGED`.
     pub coded: u64,

@@ -145,7 +145,7 @@ impl Tree {
                 link = &branch.children[0];
             } else {
                 // Keeps this a branch. A conditional move would make each level wait for the last.
-                std::hint::cold_path();
+                std::hint::black_box(());
                 link = &branch.children[1];
             }
         }

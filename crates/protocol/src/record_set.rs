@@ -153,6 +153,12 @@ impl RecordSet {
         compact
     }
 
+    /// Returns `self` unless it has unused space.
+    pub fn into_compact(self) -> Self {
+        let is_exact = !self.is_fragmented && self.data.capacity() == self.data.len();
+        if is_exact { self } else { Self::copy_values(self.iter()) }
+    }
+
     /// Returns a hash of the values that does not depend on their layout in the buffer.
     pub fn compute_checksum(&self) -> u64 {
         if self.is_fragmented {

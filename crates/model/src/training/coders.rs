@@ -17,14 +17,9 @@ const TRIAL_ROWS: usize = 8192;
 /// The feature that differences are taken from. `None` stands for zero.
 type Reference = Option<u16>;
 
-pub(super) fn learn_coder(
-    layout: &Layout,
-    rows: &FieldRows<'_>,
-    penalty: f32,
-) -> StoredCoder {
+pub(super) fn learn_coder(layout: &Layout, rows: &FieldRows<'_>, penalty: f32) -> StoredCoder {
     let learner = CoderLearner { layout, rows, field_index: rows.field_index };
-    let (all_rows, columns): (Vec<_>, _) =
-        ((0..rows.len()).collect(), rows.create_columns());
+    let (all_rows, columns): (Vec<_>, _) = ((0..rows.len()).collect(), rows.create_columns());
     let reference = learner.choose_reference(&all_rows, &columns);
     let (alphabet, symbols, _) = learner.assign_symbols(&all_rows, reference);
     StoredCoder { alphabet, tree: learn_tree(&columns, &symbols, penalty) }

@@ -123,7 +123,10 @@ fn take_evenly<T: Clone>(elements: &[T], max_count: usize) -> Vec<T> {
 }
 
 /// Returns `None` if even a model without trees is too large.
-fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<(StoredModel, Vec<StoredPatterns>)> {
+fn learn_model(
+    layouts: &[Layout],
+    samples: &[Sample],
+) -> Option<(StoredModel, Vec<StoredPatterns>)> {
     let patterns = learn_patterns(layouts, samples);
     let (templates, others) = collect_rows(layouts, &patterns, samples);
     let mut status_counts = vec![0.0; usize::from(status::FIRST_CREATED) + layouts.len()];
@@ -133,8 +136,9 @@ fn learn_model(layouts: &[Layout], samples: &[Sample]) -> Option<(StoredModel, V
         }
     }
     let learn_with_penalty = |penalty| {
-        let learn_status =
-            |rows: &Rows<'_>| learn_tree(&rows.select_all(0).create_columns(), &rows.statuses, penalty);
+        let learn_status = |rows: &Rows<'_>| {
+            learn_tree(&rows.select_all(0).create_columns(), &rows.statuses, penalty)
+        };
         let templates = layouts.iter().zip(&templates).map(|(layout, rows)| {
             let fields = 0..layout.fields.len();
             let learn_update =

@@ -9,7 +9,8 @@ use super::{Sample, take_evenly};
 use crate::layout::Layout;
 use crate::number::{Number, to_f32_bits, to_f32_ordinal, to_f64_bits, to_f64_ordinal};
 use crate::pattern::{
-    MAX_PATTERNS, Pattern, SHARED_BIT_INDEX, StoredPatterns, advance_value, get_field_bit, is_advanced,
+    MAX_PATTERNS, Pattern, SHARED_BIT_INDEX, StoredPatterns, advance_value, get_field_bit,
+    is_advanced,
 };
 
 /// The updates on which a field's rates are compared, and those of them that each propose some.

@@ -6,8 +6,8 @@ use super::Sample;
 use super::patterns::compute_pattern;
 use super::trees::Column;
 use crate::features::{
-    FEATURES_PER_FIELD, GLOBAL_COUNT, MASK_COUNT, finish_pattern, start_pattern, Position, clear_base, count_features, get_old_index,
-    load_base, store_field,
+    FEATURES_PER_FIELD, GLOBAL_COUNT, MASK_COUNT, Position, clear_base, count_features,
+    finish_pattern, get_old_index, load_base, start_pattern, store_field,
 };
 use crate::layout::Layout;
 use crate::model::status;
@@ -53,10 +53,13 @@ impl<'a> Rows<'a> {
     pub fn select_coded(&self, field_index: usize) -> Option<FieldRows<'_>> {
         let all = self.select_all(field_index);
         let mask_index = get_old_index(self.field_count);
-        let is_coded =
-            |&row: &usize| all.get_feature(row, mask_index) as u64 & get_field_bit(field_index) != 0;
+        let is_coded = |&row: &usize| {
+            all.get_feature(row, mask_index) as u64 & get_field_bit(field_index) != 0
+        };
         let coded = FieldRows { indexes: (0..self.len()).filter(is_coded).collect(), ..all };
-        [coded, all].into_iter().find(|rows| (0..rows.len()).any(|row| rows.get_token(row).is_some()))
+        [coded, all]
+            .into_iter()
+            .find(|rows| (0..rows.len()).any(|row| rows.get_token(row).is_some()))
     }
 
     fn push_status(&mut self, features: &[i64], record_status: u8) {
@@ -179,12 +182,18 @@ pub(super) fn collect_rows<'a>(
                 _ if new.is_none() => status::DELETED,
                 (Some((old_index, old)), Some((index, new))) if old_index == index => {
                     let StoredPatterns { rates, patterns } = &patterns[index];
-                    let tokens = (old_tokens.iter().zip(&new_tokens))
-                        .map(|(left, right): (&Range<usize>, &Range<usize>)| (&old[left.clone()], &new[right.clone()]));
-                    let exact = compute_pattern(&layouts[index], rates, tokens, sample.transaction_count);
+                    let tokens = (old_tokens.iter().zip(&new_tokens)).map(
+                        |(left, right): (&Range<usize>, &Range<usize>)| {
+                            (&old[left.clone()], &new[right.clone()])
+                        },
+                    );
+                    let exact =
+                        compute_pattern(&layouts[index], rates, tokens, sample.transaction_count);
                     let cover = exact.find_cover(patterns.iter().map(|&(cover, _)| cover));
                     pattern = Some(cover.map_or(Pattern::GENERAL, |cover| patterns[cover].0));
-                    cover.map_or(status::UPDATED, |cover| status::FIRST_CREATED + (layouts.len() + cover) as u8)
+                    cover.map_or(status::UPDATED, |cover| {
+                        status::FIRST_CREATED + (layouts.len() + cover) as u8
+                    })
                 }
                 (_, Some((index, _))) => status::FIRST_CREATED + index as u8,
                 (_, None) => status::REMAINDER,
@@ -193,8 +202,10 @@ pub(super) fn collect_rows<'a>(
                 load_base(&mut features[index], position, &layouts[index], old, &old_tokens);
                 templates[index].statuses.push_status(&features[index], record_status);
             } else {
-                others[usize::from(old.is_some())]
-                    .push_status(&[&position.to_features()[..], &[0; MASK_COUNT]].concat(), record_status);
+                others[usize::from(old.is_some())].push_status(
+                    &[&position.to_features()[..], &[0; MASK_COUNT]].concat(),
+                    record_status,
+                );
             }
             if let Some((index, new)) = new_match {
                 let (rows, layout, features) =
@@ -214,7 +225,8 @@ pub(super) fn collect_rows<'a>(
                             Some(token).filter(|&token| *token != old[old_token.clone()])
                         });
                         // An update without coded fields leaves the features as they are.
-                        let features = if pattern.coded == 0 { &mut features.clone() } else { features };
+                        let features =
+                            if pattern.coded == 0 { &mut features.clone() } else { features };
                         let mask_index = get_old_index(layout.fields.len());
                         start_pattern(&mut features[mask_index..], pattern);
                         rows.updates.push_fields(features, layout, changes);

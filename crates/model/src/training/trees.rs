@@ -96,8 +96,12 @@ impl Column {
     /// Returns `None` if `bit` is the same in all `masks`.
     pub fn from_bit(feature: usize, bit: u8, masks: &[i64]) -> Option<Self> {
         let groups: Vec<_> = masks.iter().map(|mask| (!mask >> bit & 1) as u8).collect();
-        (groups.contains(&0) && groups.contains(&1))
-            .then(|| Self { feature: feature as u16, bounds: vec![0], groups, bit: Some(bit) })
+        (groups.contains(&0) && groups.contains(&1)).then(|| Self {
+            feature: feature as u16,
+            bounds: vec![0],
+            groups,
+            bit: Some(bit),
+        })
     }
 }
 

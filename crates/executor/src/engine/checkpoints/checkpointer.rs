@@ -460,8 +460,8 @@ impl Checkpointer {
             .candidates
             .take()
             .unwrap_or_else(|| plan.list_candidates(&context.delegations.schedule, context.now));
-        let mut work_bytes = 0;
-        while work_bytes < SLICE_BYTES {
+        let (mut work_bytes, max_work_bytes) = (0, SLICE_BYTES * plan.pacer.count_due_slices());
+        while work_bytes < max_work_bytes {
             let write_count = plan.get_step_writes();
             let has_room = write_count > 0 && plan.oversized_count < MAX_OVERSIZED_CHECKPOINTS;
             let Some(candidate) = candidates.pop().filter(|_| has_room) else {

@@ -15,6 +15,11 @@ const MIN_PAUSE: Duration = Duration::from_millis(2);
 /// larger ones leave more to execute after the seal.
 const COMMIT_ROUND_TIME: Duration = Duration::from_millis(25);
 
+/// A plan encodes one more slice at a time for each multiple of this by which it is late. A longer
+/// step delays acks by a millisecond, and a missed seal delays checkpoints by a block.
+const DELAY_PER_SLICE: Duration = Duration::from_millis(5);
+const MAX_SLICE_COUNT: usize = 6;
+
 pub(super) struct Pacer {
     period: Range<Time>,
     expected_milliwrites: u32,
@@ -73,12 +78,26 @@ impl Pacer {
         self.slice_at = now;
     }
 
+    /// Returns how many slices the running step should encode.
+    pub fn count_due_slices(&self) -> usize {
+        let delay = self.slice_at - self.compute_due_time();
+        (1 + delay.div_duration_f64(DELAY_PER_SLICE) as usize).min(MAX_SLICE_COUNT)
+    }
+
+    /// Returns when the slices so far should have ended.
+    fn compute_due_time(&self) -> Time {
+        let Range { start, end } = self.period;
+        match self.used_milliwrites < self.expected_milliwrites {
+            true => start + (end - start) * self.used_milliwrites / self.expected_milliwrites,
+            false => end,
+        }
+    }
+
     /// `used_milliwrites` is the total of all slices so far.
     pub fn finish_slice(&mut self, used_milliwrites: u32, has_candidates: bool) {
         let previous_milliwrites = std::mem::replace(&mut self.used_milliwrites, used_milliwrites);
         if has_candidates && used_milliwrites < self.expected_milliwrites {
-            let Range { start, end } = self.period;
-            let due_at = start + (end - start) * used_milliwrites / self.expected_milliwrites;
+            let due_at = self.compute_due_time();
             if due_at >= self.slice_at + MIN_PAUSE {
                 self.slice_at = due_at;
                 return;
@@ -92,4 +111,16 @@ impl Pacer {
         (self.timed_duration * 1000)
             / self.timed_milliwrites.max(self.used_milliwrites / 2).max(1000)
     }
+}
+
+#[test]
+fn encodes_more_slices_at_a_time_the_later_it_is() {
+    let at = |milliseconds| Time::ZERO + Duration::from_millis(milliseconds);
+    let mut pacer = Pacer::new(at(0)..at(100), 10_000, Duration::ZERO);
+    pacer.finish_slice(5000, true);
+    let slice_counts = [50, 54, 61, 500].map(|milliseconds| {
+        pacer.start_slice(at(milliseconds));
+        pacer.count_due_slices()
+    });
+    assert_eq!(slice_counts, [1, 1, 3, MAX_SLICE_COUNT]);
 }
