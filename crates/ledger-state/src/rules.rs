@@ -58,6 +58,7 @@ define_rules! {
     upgrades_programs: Six,
     accepts_fence_checkpoints: Five,
     uses_latest_models: Four,
+    accepts_pattern_models: Six,
 
     // Names and the life cycle
     attributes_dropped_outcomes: Three,

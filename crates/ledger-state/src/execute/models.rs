@@ -3,6 +3,7 @@
 //! A lease without a model gets the latest that any executor published, so a new or idle executor
 //! encodes well from its first checkpoint, and a large fleet uploads one model instead of many.
 
+use leasehold_model::PATTERN_FORMAT;
 use leasehold_protocol::{Effect, Error, LeaseEvent, LeaseId, ModelSlot};
 
 use super::PendingBlock;
@@ -15,6 +16,12 @@ impl PendingBlock {
         slot: ModelSlot,
         encoding: &[u8],
     ) -> Result<Effect, Error> {
+        if encoding.first() == Some(&PATTERN_FORMAT)
+            && !self.state.get_rules().accepts_pattern_models
+        {
+            let message = format!("a model of format {PATTERN_FORMAT} needs block version 6");
+            return Err(Error::Invalid(message));
+        }
         let publication = self.state.maps.models.insert_model(self.block.height, encoding);
         self.assign_model(lease, slot, publication);
         let models = &self.state.maps.models;

@@ -1,4 +1,4 @@
-//! Units that walk along the axes, take damage, die and spawn.
+//! Units that walk along the axes, age, take damage, die and spawn.
 
 use leasehold_model::{Model, ModelEncoder, Sample};
 use leasehold_protocol::{DeltaEncoder, RecordSet};
@@ -36,16 +36,25 @@ struct Unit {
     direction: usize,
     health: i32,
     log_length: u32,
+    age: f32,
 }
 
 impl Unit {
     fn spawn_randomly(rng: &mut StdRng) -> Self {
         let position = [(); 2].map(|()| rng.random_range(-50.0..50.0));
         let (id, direction) = (rng.random_range(0..1000), rng.random_range(0..4));
-        Self { id, position, direction, health: 100, log_length: rng.random_range(300..600) }
+        Self {
+            id,
+            position,
+            direction,
+            health: 100,
+            log_length: rng.random_range(300..600),
+            age: id as f32 / 7.0,
+        }
     }
 
     fn run_tick(&mut self, rng: &mut StdRng) {
+        self.age += 0.1;
         self.position[self.direction / 2] +=
             if self.direction.is_multiple_of(2) { 0.25 } else { -0.25 };
         if rng.random_ratio(1, 20) {
@@ -55,7 +64,7 @@ impl Unit {
     }
 
     fn to_record(&self, encoding: Encoding) -> Vec<u8> {
-        let &Self { id, position: [x, y], direction, health, log_length } = self;
+        let &Self { id, position: [x, y], direction, health, log_length, age } = self;
         let name = ["east", "west", "north", "south"][direction];
         match encoding {
             Encoding::Struct => {
@@ -65,6 +74,7 @@ impl Unit {
                     (y as f32).to_bits(),
                     direction as u32,
                     health as u32,
+                    age.to_bits(),
                 ];
                 words.map(u32::to_le_bytes).concat()
             }
@@ -75,7 +85,7 @@ impl Unit {
             Encoding::Json => {
                 let (x, y) = (x as f32, y as f32);
                 format!(
-                    r#"{{"id": {id}, "at": [{x:?}, {y:?}], "to": "{name}", "health": {health}}}"#
+                    r#"{{"id": {id}, "at": [{x:?}, {y:?}], "to": "{name}", "health": {health}, "age": {age:?}}}"#
                 )
                 .into()
             }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use leasehold_model::{Model, Sample, train_model};
+use leasehold_model::{Model, PATTERN_FORMAT, Sample, train_model};
 use leasehold_protocol::limits::MAX_DELEGATION_BYTES;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -81,7 +81,8 @@ proptest! {
 #[test]
 fn decodes_the_pinned_deltas() {
     type Pinned = (bytes::Bytes, Vec<(leasehold_protocol::RecordSet, u64, bytes::Bytes, u64)>);
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/model/version-1.bin");
+    let get_path =
+        |format| format!("{}/tests/model/version-{format}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("RECORD_MODEL_FIXTURE").is_some() {
         let (model, samples) = &*TRAINED;
         let record_sample = |sample: &Sample| {
@@ -97,14 +98,19 @@ fn decodes_the_pinned_deltas() {
         };
         let pinned: Pinned =
             (model.get_encoding().clone(), samples.iter().step_by(14).map(record_sample).collect());
-        std::fs::write(path, leasehold_protocol::wire::encode_value(&pinned)).unwrap();
+        std::fs::write(get_path(PATTERN_FORMAT), leasehold_protocol::wire::encode_value(&pinned))
+            .unwrap();
     }
-    let (encoding, deltas): Pinned =
-        leasehold_protocol::wire::decode_value(&std::fs::read(path).unwrap()).unwrap();
-    let model = Model::from_encoding(encoding).unwrap();
-    assert_eq!(deltas.len(), 20);
-    for (base, transaction_count, delta, checksum) in deltas {
-        let (records, _) = model.apply_delta(&base, transaction_count, &delta).unwrap();
-        assert_eq!(records.compute_checksum(), checksum);
+    for format in 1..=PATTERN_FORMAT {
+        let (encoding, deltas): Pinned =
+            leasehold_protocol::wire::decode_value(&std::fs::read(get_path(format)).unwrap())
+                .unwrap();
+        assert_eq!(encoding[0], format);
+        let model = Model::from_encoding(encoding).unwrap();
+        assert_eq!(deltas.len(), 20);
+        for (base, transaction_count, delta, checksum) in deltas {
+            let (records, _) = model.apply_delta(&base, transaction_count, &delta).unwrap();
+            assert_eq!(records.compute_checksum(), checksum);
+        }
     }
 }

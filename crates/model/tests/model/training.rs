@@ -43,6 +43,33 @@ fn predicts_steady_changes_after_more_transactions_than_it_has_seen() {
 }
 
 #[test]
+fn needs_no_bits_for_timers_whose_additions_round() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for is_text in [false, true] {
+        let draw_sample = |_| {
+            let starts: Vec<f32> = (0..40).map(|_| rng.random_range(-3.0..3.0)).collect();
+            let create_records = |tick_count| -> RecordSet {
+                let create_unit = |&start: &f32| {
+                    let [rising, falling] = [0.1, -1.0 / 60.0]
+                        .map(|rate| (0..tick_count).fold(start, |sum, _| sum + rate));
+                    match is_text {
+                        true => Some(format!("[{rising:?},{falling:?}]").into_bytes()),
+                        false => Some([rising, falling].map(f32::to_le_bytes).concat()),
+                    }
+                };
+                starts.iter().map(create_unit).collect()
+            };
+            let transaction_count = rng.random_range(2..30);
+            let [base, current] = [0, transaction_count].map(create_records);
+            Sample { base, current, transaction_count }
+        };
+        let samples: Vec<_> = (0..60).map(draw_sample).collect();
+        let delta = encode_sample(&train_model(&samples[1..]), &samples[0]);
+        assert!(delta.len() <= 1, "the delta has {} bytes with is_text {is_text}", delta.len());
+    }
+}
+
+#[test]
 fn encodes_a_float_that_returns_to_zero_as_a_constant() {
     let rng = &mut StdRng::seed_from_u64(1);
     let draw_sample = |_| {
