@@ -32,6 +32,8 @@ const MAX_REPORT_DURATION: Duration = Duration::from_millis(80);
 const MIN_CREDIT_DURATION: Duration = Duration::from_millis(50);
 /// The part of a credit's time that covers decoding, signature checks and scheduling delays.
 const CREDIT_MARGIN: Duration = Duration::from_millis(10);
+/// The least time from a commit until the first credited commits of the next block arrive.
+const FIRST_COMMIT_DELAY: Duration = Duration::from_millis(50);
 /// The seal waits, for at most `MAX_SEAL_DELAY`, while the queued commits would take longer than this.
 const MAX_SEAL_DURATION: Duration = Duration::from_millis(40);
 const MAX_SEAL_DELAY: Duration = Duration::from_millis(100);
@@ -228,9 +230,14 @@ impl Leader {
                 self.drive_hand_backs(now, state, outputs);
                 (Step::DriveHandBacks, phase)
             }
-            Phase::Idle(_) | Phase::Postponed(_) => {
+            Phase::Idle(ready_time) | Phase::Postponed(ready_time) => {
                 self.open_time = now;
-                let (block, credits) = self.builder.open_block(now, self.seal_time, state);
+                // It does not start at `now`, because a block with fewer commits opens later.
+                let duration = self.seal_time - (ready_time + FIRST_COMMIT_DELAY);
+                let executable_writes =
+                    self.execution_timer.estimate_paced_writes(duration.max(MIN_CREDIT_DURATION));
+                let (block, credits) =
+                    self.builder.open_block(now, self.seal_time, executable_writes, state);
                 self.has_new_commits = self.builder.get_queued_writes()[Class::Periodic] > 0;
                 outputs.extend(self.builder.request_late_handovers(now, state));
                 (Step::Open, Phase::Crediting(block, credits))

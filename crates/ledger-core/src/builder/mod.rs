@@ -52,6 +52,8 @@ const AVERAGE_GAIN: f64 = 0.125;
 const LATE_AVERAGE_GAIN: f64 = 0.25;
 /// Lateness comes in bursts, which its average underestimates.
 const OVERCOMMIT_FACTOR: f64 = 2.0;
+/// The part of a round of checkpoints that gets credit however slow its execution is.
+const MIN_ROUND_PERCENT: u64 = 67;
 
 /// The result of a transaction that left its queue. A failed one is not in the block.
 pub(crate) type Outcome = (TransactionId, Result<Receipt, Error>);
@@ -72,6 +74,8 @@ pub(crate) struct OpenBlock {
     reserved_writes: u32,
     /// The part of `reserved_writes` for renewals that had not arrived at the opening.
     due_renewal_writes: u32,
+    /// The writes that commits may still get beyond the guaranteed shares: see `limit_commit_writes`.
+    executable_writes: u32,
     /// Whether executors' demand is served with credits. After the deadline only commits count.
     grants_credits: bool,
     /// The leases that have used their one renewal without credit.
@@ -294,11 +298,13 @@ impl Builder {
         self.credits.remove_account(lease, connection);
     }
 
-    /// Starts the block after `state`. Also returns the executors' credits.
+    /// Starts the block after `state`. Also returns the executors' credits. `executable_writes` of
+    /// commits can be executed until `seal_time`.
     pub fn open_block(
         &mut self,
         now: Time,
         seal_time: Time,
+        executable_writes: u32,
         state: &State,
     ) -> (OpenBlock, Vec<Allotment>) {
         self.expiries.begin_block(now, state);
@@ -309,6 +315,7 @@ impl Builder {
             outcomes: Vec::new(),
             reserved_writes: expiry_count,
             due_renewal_writes: 0,
+            executable_writes: 0,
             grants_credits: true,
             renewed_leases: BTreeSet::new(),
             spent_credits: BTreeMap::new(),
@@ -324,6 +331,7 @@ impl Builder {
         self.queues.values_mut().for_each(FairQueue::reset_failures);
         self.meter.begin_block(state);
         self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
+        block.executable_writes = self.limit_commit_writes(executable_writes);
         self.apply_reconfigurations(&mut block);
         let renewal_writes = self.apply_renewals(&mut block) + self.reserve_renewals(&mut block);
         self.apply_reassignments(&mut block);
@@ -333,10 +341,10 @@ impl Builder {
         self.reserve_expected_arrivals(&mut block, seal_time - now);
         self.serve_surplus(now, &mut block);
         self.trim_deficits(now);
-        self.overcommit_credits(now, &block, late_writes);
+        self.overcommit_credits(now, &mut block, late_writes);
         // The other half of the spare writes is for a burst of transactions before the seal.
-        let credits =
-            self.credits.issue_credits(state.get_height() + 1, block.get_free_writes() / 2);
+        let spare_writes = (block.get_free_writes() / 2).min(block.executable_writes);
+        let credits = self.credits.issue_credits(state.get_height() + 1, spare_writes);
         let block_writes = self.parameters.budget.get_block_writes();
         self.hand_backs.begin_block(block_writes, |lease| self.credits.get_reserved_credit(lease));
         (block, credits)
@@ -380,10 +388,26 @@ impl Builder {
         (contents.encode(), BlockRecord::new(contents, effects), block.outcomes)
     }
 
+    /// Returns the writes of new credits that the nodes can execute without delaying the block.
+    ///
+    /// A delayed block shortens the next credits, and so delays the next block too. That costs every
+    /// request more than a skipped block costs a few delegations. Most of a round always gets credit,
+    /// so the limit makes no delegation skip twice, and never lengthens a round of several blocks.
+    /// See `journal/execution-limit.md`.
+    fn limit_commit_writes(&self, executable_writes: u32) -> u32 {
+        let min_writes = self.credits.get_round_writes().saturating_mul(MIN_ROUND_PERCENT) / 100;
+        match u32::try_from(min_writes) {
+            Ok(min_writes) if !self.are_commits_late() => {
+                executable_writes.saturating_sub(self.commits.get_write_count()).max(min_writes)
+            }
+            _ => u32::MAX,
+        }
+    }
+
     /// Late commits take the room of the next block's credits, and if those are late too, that room
     /// stays empty: blocks would alternate between full and empty. So while commits are late, the
     /// credits exceed the room, by at most what one block can take. See `journal/late-commits.md`.
-    fn overcommit_credits(&mut self, now: Time, block: &OpenBlock, late_writes: u32) {
+    fn overcommit_credits(&mut self, now: Time, block: &mut OpenBlock, late_writes: u32) {
         let average = &mut self.average_late_writes;
         *average += LATE_AVERAGE_GAIN * (f64::from(late_writes) - *average);
         let other_writes: u32 = self.queues.keys().map(|class| block.queued_writes[*class]).sum();
@@ -391,7 +415,9 @@ impl Builder {
         let write_count = ((OVERCOMMIT_FACTOR * *average) as u32)
             .max(late_writes)
             .min(max_writes)
-            .saturating_sub(self.commits.count_unadmitted_writes());
+            .saturating_sub(self.commits.count_unadmitted_writes())
+            .min(block.executable_writes);
+        block.executable_writes -= write_count;
         tracing::debug!(late_writes, overcommitted_writes = write_count, "opened a block");
         self.credits.overcommit(now, write_count);
     }

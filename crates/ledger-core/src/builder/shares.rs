@@ -112,12 +112,16 @@ impl Builder {
         now: Time,
         block: &mut OpenBlock,
         purpose: Purpose,
-        allowance: Allowance,
+        mut allowance: Allowance,
     ) -> u32 {
         if !block.grants_credits {
             return 0;
         }
+        if purpose == Purpose::Periodic && allowance.may_skip {
+            allowance.write_count = allowance.write_count.min(block.executable_writes);
+        }
         let write_count = self.credits.grant_demand(now, purpose, allowance);
+        block.executable_writes = block.executable_writes.saturating_sub(write_count);
         block.reserved_writes += write_count;
         write_count
     }

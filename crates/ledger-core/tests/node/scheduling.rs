@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use leasehold_ledger_core::{Class, Step};
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     AddKeys, Backlog, Body, Demand, DemandBucket, Effect, KeyList, Operation, PerSize,
@@ -15,6 +16,10 @@ fn flood_writes(node: &mut Node, principal: usize, count: u32) {
 }
 
 fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
+    node.send_request(EXECUTOR, LedgerRequest::Demand(create_demand(urgent_writes, round_writes)));
+}
+
+fn create_demand(urgent_writes: u64, round_writes: u64) -> Demand {
     let small = Backlog {
         urgent_milliwrites: urgent_writes * 1000,
         periodic: vec![DemandBucket { weighted_age_ms: 5000, milliwrites: round_writes * 1000 }],
@@ -22,8 +27,7 @@ fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
         ..Backlog::default()
     };
     let backlogs = PerSize { small, ..PerSize::default() };
-    let demand = Demand { backlogs, round_milliwrites: round_writes * 1000, ..Demand::default() };
-    node.send_request(EXECUTOR, LedgerRequest::Demand(demand));
+    Demand { backlogs, round_milliwrites: round_writes * 1000, ..Demand::default() }
 }
 
 fn take_credit(node: &mut Node) -> u32 {
@@ -102,6 +106,40 @@ fn fills_blocks_while_commits_miss_their_seal_and_then_drains_the_queue() {
     let is_full = |&(used, backlog): &(u32, u32)| used == BLOCK_WRITES && backlog <= BLOCK_WRITES;
     assert!(timely_blocks.iter().all(is_full), "{timely_blocks:?}");
     assert_eq!(timely_blocks[24].1, 0);
+}
+
+/// Returns the credit and the interval of the last of 20 blocks, whose commits take `time_per_write`.
+fn run_slow_blocks(round_writes: u64, time_per_write: Duration) -> (u32, Duration) {
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    let mut run_block = |_| {
+        let start_time = node.now;
+        let demand =
+            Demand { height: node.get_view().get_height(), ..create_demand(0, round_writes) };
+        node.send_request(EXECUTOR, LedgerRequest::Demand(demand));
+        node.open_block();
+        let credit = take_credit(&mut node);
+        (0..credit).for_each(|_| node.send_commit(lease, false));
+        while node.proposal.is_none() {
+            let queued_writes = node.sequencer.get_queued_writes()[Class::Periodic];
+            node.fire_timer();
+            let remaining_writes = node.sequencer.get_queued_writes()[Class::Periodic];
+            node.now += time_per_write * (queued_writes - remaining_writes);
+        }
+        node.run_block();
+        (credit, node.now - start_time)
+    };
+    std::array::from_fn::<_, 20, _>(&mut run_block)[19]
+}
+
+#[test]
+fn credits_only_what_it_can_execute_in_time_unless_a_round_takes_several_blocks() {
+    let [fast, slow, slowest] = [1000, 3800, 20_000].map(Duration::from_micros);
+    assert_eq!(run_slow_blocks(100, fast), (BLOCK_WRITES, BLOCK_TIME));
+    let (credit, interval) = run_slow_blocks(100, slow);
+    assert!((70..80).contains(&credit) && interval == BLOCK_TIME, "{credit} in {interval:?}");
+    assert_eq!(run_slow_blocks(100, slowest).0, 67);
+    assert_eq!(run_slow_blocks(200, slow).0, BLOCK_WRITES);
 }
 
 #[test]
