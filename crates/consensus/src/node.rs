@@ -333,7 +333,10 @@ impl Consensus {
     pub fn send_preview(&mut self, data: &Bytes) {
         let last_index = self.local.get_log().get_last_index();
         for peer in self.peers.list_peers(&self.local) {
-            if peer.is_current && peer.matched_index == last_index {
+            // A peer that misses one preview executes the whole block after its seal, so a slow
+            // sync must not exclude it.
+            let received_index = peer.matched_index.max(self.peers.get_executed_index(peer.node));
+            if peer.is_current && received_index == last_index {
                 self.local.send(peer.node, Body::Preview(data.clone()));
             }
         }

@@ -11,7 +11,8 @@ use raft::{Progress, ProgressState};
 use crate::local::{LocalNode, QUORUM, is_voter};
 use crate::message::to_raft_id;
 use crate::{
-    AgreedDigest, Body, Execution, LogPosition, PeerStatus, ProcessId, RaftKind, RaftMessage, Term,
+    AgreedDigest, Body, Execution, LogIndex, LogPosition, PeerStatus, ProcessId, RaftKind,
+    RaftMessage, Term,
 };
 
 pub(crate) const MAX_INFLIGHT_APPENDS: usize = 8;
@@ -319,6 +320,12 @@ impl Peers {
             ..Default::default()
         });
         true
+    }
+
+    /// Returns 0 for a peer that has reported no execution.
+    pub(crate) fn get_executed_index(&self, node: NodeIndex) -> LogIndex {
+        let execution = self.peers.get(&node).and_then(|peer| peer.execution);
+        execution.map_or(0, |execution| execution.position.index)
     }
 
     pub(crate) fn list_peers(&self, local: &LocalNode) -> Vec<PeerStatus> {
