@@ -26,7 +26,7 @@ use crate::engine::ledger::uplink::{PACKET_BYTES, UploadClass, UploadPriority};
 use crate::engine::ledger::voters::Voters;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::Delegations;
-use crate::engine::state::schedule::{Candidate, Schedule, rank_candidates};
+use crate::engine::state::schedule::{Candidate, rank_candidates};
 use crate::engine::{Counters, EngineConfig};
 
 /// A commit stays valid for this many blocks after the one that it is meant for.
@@ -216,13 +216,25 @@ impl Plan {
         self.write_count.saturating_sub(if is_reserving { self.large_write_count } else { 0 })
     }
 
-    fn list_candidates(&mut self, schedule: &Schedule, now: Time) -> BinaryHeap<Candidate> {
+    /// The schedule's estimates exceed the costs by `overestimate_percent` of themselves.
+    fn list_candidates(
+        &mut self,
+        delegations: &Delegations,
+        overestimate_percent: u32,
+        now: Time,
+    ) -> BinaryHeap<Candidate> {
         let class = if self.step == Step::Large { SizeClass::Large } else { SizeClass::Small };
         let is_selected = |candidate: &Candidate| {
             self.has_large_candidates |= candidate.get_size_class() == SizeClass::Large;
             candidate.get_size_class() == class
         };
-        rank_candidates(schedule.iterate_candidates(now).filter(is_selected).collect())
+        let candidates = delegations.schedule.iterate_candidates(now).filter(is_selected).collect();
+        let free_milliwrites =
+            self.packer.get_free_milliwrites(&delegations.get_budget(), self.get_step_writes());
+        rank_candidates(
+            candidates,
+            u64::from(free_milliwrites) * 100 / u64::from(100 - overestimate_percent),
+        )
     }
 
     /// Returns false if the plan has ended.
@@ -456,10 +468,9 @@ impl Checkpointer {
     /// Encodes the next checkpoints of `plan`. Returns whether it has more.
     fn run_slice(&mut self, context: &mut CommitContext<'_>, plan: &mut Plan) -> bool {
         let budget = context.delegations.get_budget();
-        let mut candidates = plan
-            .candidates
-            .take()
-            .unwrap_or_else(|| plan.list_candidates(&context.delegations.schedule, context.now));
+        let mut candidates = plan.candidates.take().unwrap_or_else(|| {
+            plan.list_candidates(context.delegations, self.overestimate_percent, context.now)
+        });
         let (mut work_bytes, max_work_bytes) = (0, SLICE_BYTES * plan.pacer.count_due_slices());
         while work_bytes < max_work_bytes {
             let write_count = plan.get_step_writes();
