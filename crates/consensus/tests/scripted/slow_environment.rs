@@ -276,3 +276,22 @@ fn restarted_voter_does_not_disturb_the_election_of_the_others() {
         assert_eq!(cluster.get_role(restarted), Role::Follower);
     }
 }
+
+#[test]
+fn sends_previews_to_a_follower_that_has_executed_the_last_entry_before_its_sync() {
+    let mut cluster = Cluster::start();
+    let [leader, slow_follower, stalled_follower, ..] = cluster.sort_voters();
+    cluster.get_node(stalled_follower).is_application_stalled = true;
+    for follower in [slow_follower, stalled_follower] {
+        cluster.get_node(follower).sync_duration = Duration::from_secs(1);
+    }
+    cluster.propose(leader, "block");
+    (0..4).for_each(|_| cluster.take_step());
+    cluster.get_consensus(leader).send_preview(&Bytes::new());
+    cluster.take_step();
+    let has_preview = |follower| {
+        let mut messages = cluster.delivered.iter().filter(|(_, to, _)| *to == follower);
+        messages.any(|(_, _, message)| matches!(message.body, Body::Preview(_)))
+    };
+    assert_eq!([slow_follower, stalled_follower].map(has_preview), [true, false]);
+}
