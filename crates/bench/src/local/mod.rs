@@ -24,7 +24,7 @@ use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::Report;
 use crate::run::{Environment, Run, RunOptions, Signers, format_generator_name, lock};
-use crate::scenario::{Action, Scenario, Target};
+use crate::scenario::{Action, Scenario, ScenarioEvent, Target};
 
 const KEY_PREFIX: &str = "bench/";
 /// Five voters on one disk import tens of millions of records for minutes.
@@ -227,18 +227,16 @@ fn select_proxies(plan: &Plan) -> Proxies {
 }
 
 /// In a heavy run, proxies in front of the executors would take the ledger's cores. Only a proxy
-/// can cut one direction.
+/// can cut one direction, or a relay's links.
 fn needs_socket_filters(plan: &Plan) -> bool {
-    let is_one_way =
-        |action| matches!(action, Action::PartitionInbound | Action::PartitionOutbound);
+    let needs_proxy = |event: &ScenarioEvent| {
+        matches!(event.action, Action::PartitionInbound | Action::PartitionOutbound)
+            || event.target == Some(Target::RelayBusiest)
+                && (event.action == Action::PartitionClients || event.action.cuts_all_links())
+    };
     plan.shard_count as usize >= MIN_GENERATOR_COUNT
         && list_cut_links(&plan.scenario).client_to_executor
-        && !plan
-            .scenario
-            .list_fault_sequences()
-            .concat()
-            .iter()
-            .any(|event| is_one_way(event.action))
+        && !plan.scenario.list_fault_sequences().concat().iter().any(needs_proxy)
         && supports_socket_filters()
 }
 
@@ -261,4 +259,19 @@ fn list_cut_links(scenario: &Scenario) -> Proxies {
         client_to_ledger: is_cut(Action::PartitionClients, ledger),
         client_to_executor: is_cut(Action::PartitionClients, executors),
     }
+}
+
+#[test]
+fn keeps_the_proxies_of_a_heavy_run_that_isolates_a_relay() {
+    let has_proxies = |target| {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/failover.toml");
+        let mut scenario = Scenario::load(path.as_ref()).unwrap();
+        for event in &mut scenario.events {
+            (event.action, event.target) = (Action::Isolate, Some(target));
+        }
+        let plan = Plan::new(scenario, MIN_GENERATOR_COUNT as u32, KEY_PREFIX.to_owned());
+        select_proxies(&plan).client_to_executor
+    };
+    assert!(has_proxies(Target::RelayBusiest));
+    assert_eq!(has_proxies(Target::ExecutorBusiest), !supports_socket_filters());
 }
