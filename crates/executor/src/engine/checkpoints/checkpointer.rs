@@ -391,7 +391,7 @@ impl Checkpointer {
         }
         let &mut CommitContext { lease, height, config, .. } = context;
         let Some((slot, encoding)) = (config.training_bytes).and_then(|training_bytes| {
-            self.modeler.complete_block(height, training_bytes, context.delegations)
+            self.modeler.complete_block(lease, height, training_bytes, context.delegations)
         }) else {
             return;
         };

@@ -8,13 +8,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use leasehold_model::{Change, Model, ModelEncoder, Sample, improve_model};
 use leasehold_protocol::limits::ITEMS_PER_WRITE;
-use leasehold_protocol::{Budget, DeltaEncoder, Height, ModelSlot};
+use leasehold_protocol::{Budget, DeltaEncoder, Height, LeaseId, ModelSlot};
 
 use super::sampler::{MAX_MODELED_BYTES, Sampler};
 use crate::engine::state::delegations::Delegations;
 
 /// Sixteen times the largest model, so models take at most about 6% of what deltas do.
 pub const DEFAULT_TRAINING_BYTES: u64 = 1024 * 1024;
+/// The first training needs 1 to this many parts of the usual bytes, depending on the lease. All
+/// leases inherit the first model, so the earliest of a large fleet trains it for the others.
+const FIRST_TRAINING_PARTS: u64 = 16;
 /// What a checkpoint usually has besides its delta.
 const HEADER_BYTES: usize = 10;
 /// The pause before sampling quadruples while trainings find no better model. With the sampling, it
@@ -97,7 +100,7 @@ pub(in crate::engine) struct Modeler {
     recent_traffic: Traffic,
     /// The mean size of a delta at the last such change.
     reference_mean_bytes: u64,
-    /// The last training, or the last switch to another model.
+    /// The last training, or the last switch to another model. It is 0 before both.
     last_height: Height,
     /// Consecutive trainings that found no better model.
     failure_count: u32,
@@ -164,6 +167,10 @@ impl Modeler {
     pub fn install_model(&mut self, slot: ModelSlot, encoding: Bytes, height: Height) {
         let model = Model::from_encoding(encoding).expect("the ledger checked the model");
         tracing::info!(?model, "using a new checkpoint model");
+        // A first training in progress would be judged against the plain delta alone.
+        if self.model.is_none() {
+            self.phase = Phase::Waiting;
+        }
         (self.model, self.last_height) = (Some((slot, Arc::new(model))), height);
     }
 
@@ -171,6 +178,7 @@ impl Modeler {
     /// bounds the share of the budget that models take.
     pub fn complete_block(
         &mut self,
+        lease: LeaseId,
         height: Height,
         training_bytes: u64,
         delegations: &Delegations,
@@ -185,7 +193,11 @@ impl Modeler {
             }
         }
         let waited_blocks = height.0.saturating_sub(self.last_height.0);
-        let has_traffic = self.traffic.delta_bytes >= training_bytes;
+        let required_bytes = match self.last_height == Height::default() {
+            true => training_bytes * (1 + lease.0 % FIRST_TRAINING_PARTS) / FIRST_TRAINING_PARTS,
+            false => training_bytes,
+        };
+        let has_traffic = self.traffic.delta_bytes >= required_bytes;
         let backoff = MAX_PAUSE_BLOCKS.min(MIN_PAUSE_BLOCKS << (2 * self.failure_count.min(8)));
         match &mut self.phase {
             Phase::Waiting if has_traffic && waited_blocks >= backoff => {
@@ -244,8 +256,32 @@ fn resets_the_training_backoff_when_deltas_shrink_gradually() {
     let mut modeler = Modeler { failure_count: 3, reference_mean_bytes: 200, ..Modeler::default() };
     let failure_counts = [180, 150, 120].map(|delta_bytes| {
         modeler.recent_traffic = Traffic { checkpoint_count: 1, delta_bytes };
-        modeler.complete_block(Height(1), 1, &Delegations::new(0));
+        modeler.complete_block(LeaseId(1), Height(1), 1, &Delegations::new(0));
         modeler.failure_count
     });
     assert_eq!(failure_counts, [3, 3, 0]);
+}
+
+#[test]
+fn staggers_the_first_training_of_a_fleet_and_cancels_it_for_an_inherited_model() {
+    let is_sampling = |modeler: &Modeler| matches!(modeler.phase, Phase::Sampling(_));
+    let complete_block = |modeler: &mut Modeler, lease, height| {
+        modeler.traffic = Traffic { checkpoint_count: 1, delta_bytes: DEFAULT_TRAINING_BYTES / 8 };
+        let delegations = Delegations::new(0);
+        modeler.complete_block(
+            LeaseId(lease),
+            Height(height),
+            DEFAULT_TRAINING_BYTES,
+            &delegations,
+        );
+        is_sampling(modeler)
+    };
+    let early = (0..32).filter(|&lease| complete_block(&mut Modeler::default(), lease, 100));
+    assert!(early.eq([0, 1, 16, 17]));
+
+    let mut modeler = Modeler::default();
+    complete_block(&mut modeler, 0, 100);
+    let encoding = leasehold_model::train_model(&[]).get_encoding().clone();
+    modeler.install_model(ModelSlot::First, encoding, Height(101));
+    assert!(!complete_block(&mut modeler, 0, 200));
 }
