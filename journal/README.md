@@ -23,6 +23,8 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 
 - [Comparing the voters' results before publishing them](agreement.md)
 - [Every match in every block](block-pipeline.md)
+- [Credits that the nodes can execute in time](execution-limit.md)
+- [Workers that sleep instead of yielding](worker-threads.md)
 - [Execution as a function of state and block](deterministic-execution.md)
 - [The ledger's state: in memory, in copy-on-write pages](ledger-state.md)
 - [The Raft log and snapshot files](raft-log.md)
@@ -44,6 +46,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 
 - [Bundles](bundles.md)
 - [Fewer bytes per checkpoint](checkpoint-bytes.md)
+- [One symbol for a record's changed fields](record-patterns.md)
 - [Checkpoint models](checkpoint-models.md)
 - [Who decides which checkpoints go into a block](checkpoint-scheduling.md)
 - [The distance from the floor](commit-lag.md)
