@@ -4,58 +4,27 @@
 //! and repeats those that a preempted worker has not finished. So a step takes at most the time of
 //! one thread. At `SCHED_IDLE` the workers get half as much time: see `journal/where-the-time-goes.md`.
 
-use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Condvar, LazyLock, Mutex, Weak};
-use std::thread;
+use std::sync::{Arc, LazyLock, Mutex};
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// A thread claims this much input at a time. Less is processed faster than another thread wakes up.
 const CHUNK_BYTES: usize = 64 * 1024;
 /// A block of 40,000 modeled checkpoints takes about 0.5 s of processor time.
 const MAX_WORKER_COUNT: usize = 7;
 
-/// One entry for each worker that should help. A starved pool keeps no finished job alive.
-static REQUESTS: Mutex<VecDeque<Weak<dyn Work>>> = Mutex::new(VecDeque::new());
-/// An idle worker sleeps at once, so that its next wake-up finds it an idle core. One that yields
-/// first, as rayon's do, stays queued on a busy core: see `journal/worker-threads.md`.
-static HAS_REQUEST: Condvar = Condvar::new();
-
-static WORKER_COUNT: LazyLock<usize> = LazyLock::new(|| {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let worker_count = (core_count - 1).clamp(1, MAX_WORKER_COUNT);
-    for index in 0..worker_count {
-        let builder = thread::Builder::new().name(format!("execute-{index}"));
-        builder.spawn(run_worker).expect("the process can start threads");
-    }
-    worker_count
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    ThreadPoolBuilder::new()
+        .num_threads((core_count - 1).clamp(1, MAX_WORKER_COUNT))
+        .thread_name(|index| format!("execute-{index}"))
+        .start_handler(|_| leasehold_os::mark_background())
+        // The caller repeats the input, and so gets the same panic.
+        .panic_handler(drop)
+        .build()
+        .expect("the process can start threads")
 });
-
-trait Work: Send + Sync {
-    fn map_unclaimed_chunks(&self);
-}
-
-fn run_worker() {
-    leasehold_os::mark_background();
-    loop {
-        let requests = REQUESTS.lock().expect("no holder of the lock panics");
-        let request = HAS_REQUEST.wait_while(requests, |requests| requests.is_empty());
-        let request = request.expect("no holder of the lock panics").pop_front();
-        if let Some(job) = request.and_then(|job| job.upgrade()) {
-            // The caller repeats the input, and so gets the same panic.
-            _ = catch_unwind(AssertUnwindSafe(|| job.map_unclaimed_chunks()));
-        }
-    }
-}
-
-fn request_workers(job: Weak<dyn Work>, max_count: usize) {
-    let worker_count = max_count.min(*WORKER_COUNT);
-    let mut requests = REQUESTS.lock().expect("no holder of the lock panics");
-    requests.retain(|job| job.strong_count() > 0);
-    requests.extend(std::iter::repeat_n(job, worker_count));
-    drop(requests);
-    (0..worker_count).for_each(|_| HAS_REQUEST.notify_one());
-}
 
 /// A mapping that workers may have started.
 pub struct PendingMap<T, U, F>(Arc<Job<T, U, F>>);
@@ -74,9 +43,7 @@ impl<T, U, F: Fn(&T, &[T]) -> U> Job<T, U, F> {
     fn map_input(&self, index: usize) -> U {
         (self.map)(&self.inputs[index], &self.inputs[index + 1..])
     }
-}
 
-impl<T: Send + Sync, U: Send, F: Fn(&T, &[T]) -> U + Send + Sync> Work for Job<T, U, F> {
     fn map_unclaimed_chunks(&self) {
         loop {
             let start = self.next_index.fetch_add(self.chunk_length, Ordering::Relaxed);
@@ -114,8 +81,10 @@ where
             inputs,
             map,
         });
-        if chunk_count > 1 {
-            request_workers(Arc::downgrade(&job) as Weak<dyn Work>, chunk_count - 1);
+        for _ in (1..chunk_count).take_while(|&index| index <= POOL.current_num_threads()) {
+            // A starved pool must not keep the inputs of finished jobs alive.
+            let job = Arc::downgrade(&job);
+            POOL.spawn(move || job.upgrade().iter().for_each(|job| job.map_unclaimed_chunks()));
         }
         Self(job)
     }
@@ -141,6 +110,7 @@ where
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
+    use std::thread;
     use std::time::Duration;
 
     use super::*;
