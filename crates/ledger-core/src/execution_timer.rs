@@ -27,11 +27,6 @@ impl ExecutionTimer {
         self.time_per_block.mul_f64(HEADROOM_FACTOR)
     }
 
-    /// Returns how many writes every node can execute if they arrive evenly over `duration`.
-    pub fn estimate_paced_writes(&self, duration: Duration) -> u32 {
-        self.estimate_write_count(duration.div_f64(HEADROOM_FACTOR))
-    }
-
     /// Returns how many writes can be executed in `duration`.
     pub fn estimate_write_count(&self, duration: Duration) -> u32 {
         let write_count = duration.as_nanos().checked_div(self.time_per_write.as_nanos());

@@ -235,7 +235,7 @@ impl Leader {
                 // It does not start at `now`, because a block with fewer commits opens later.
                 let duration = self.seal_time - (ready_time + FIRST_COMMIT_DELAY);
                 let executable_writes =
-                    self.execution_timer.estimate_paced_writes(duration.max(MIN_CREDIT_DURATION));
+                    self.execution_timer.estimate_write_count(duration.max(MIN_CREDIT_DURATION));
                 let (block, credits) =
                     self.builder.open_block(now, self.seal_time, executable_writes, state);
                 self.has_new_commits = self.builder.get_queued_writes()[Class::Periodic] > 0;

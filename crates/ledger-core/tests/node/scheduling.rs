@@ -134,7 +134,7 @@ fn run_slow_blocks(round_writes: u64, time_per_write: Duration) -> (u32, Duratio
 
 #[test]
 fn credits_only_what_it_can_execute_in_time_unless_a_round_takes_several_blocks() {
-    let [fast, slow, slowest] = [1000, 3800, 20_000].map(Duration::from_micros);
+    let [fast, slow, slowest] = [1000, 4500, 20_000].map(Duration::from_micros);
     assert_eq!(run_slow_blocks(100, fast), (BLOCK_WRITES, BLOCK_TIME));
     let (credit, interval) = run_slow_blocks(100, slow);
     assert!((70..80).contains(&credit) && interval == BLOCK_TIME, "{credit} in {interval:?}");
