@@ -26,9 +26,8 @@ const EXPECTED_CHANGE_DELAY: Duration = Duration::from_millis(200);
 const MEAN_COST_PENALTY_MS: u64 = 50;
 /// Less than a block time, so a checkpoint that has skipped a block gains more than it can lose.
 const MAX_COST_PENALTY_MS: u64 = 200;
-/// With a greater shortage of credit, over 1% of the transactions wait for a later block in any
-/// order. They wait least if the youngest checkpoints skip, whatever their size.
-const MAX_SHORTAGE_PERCENT: u64 = 6;
+/// A credit that is this much below the estimates of its checkpoints may still cover them.
+const ESTIMATE_ERROR_PERCENT: u64 = 2;
 /// The share of periodic checkpoints while more urgent ones could use all credit, as on the ledger.
 const PERIODIC_PERCENT: i64 = 30;
 /// A periodic checkpoint that has been due for less than this is not starving.
@@ -201,36 +200,24 @@ impl Candidate {
     }
 }
 
-/// Orders candidates by urgency and age, which mixes their sizes. A commit of only small ones would
-/// be charged for their number, and leave bytes unused.
+/// Orders candidates of similar age by cost. A short credit then delays a few large checkpoints
+/// instead of many small ones.
 ///
-/// If `credit_milliwrites` is slightly short, the youngest large ones come last, so that a few of
-/// them skip the block instead of many small ones.
+/// If `credit_milliwrites` covers all of them, their sizes stay mixed. A commit of only small ones
+/// would be charged for their number, and leave bytes unused.
 pub(in crate::engine) fn rank_candidates(
     mut candidates: Vec<Candidate>,
     credit_milliwrites: u64,
 ) -> BinaryHeap<Candidate> {
     let total_milliwrites: u64 = candidates.iter().map(|it| u64::from(it.milliwrites)).sum();
-    let mut shortage = total_milliwrites.saturating_sub(credit_milliwrites);
-    if shortage > 0 && shortage * 100 <= total_milliwrites * MAX_SHORTAGE_PERCENT {
-        let mean_milliwrites = (total_milliwrites / candidates.len() as u64).max(1);
-        candidates.sort_by_cached_key(
-            |&Candidate { urgency, weighted_age_ms, milliwrites, .. }| {
-                let penalty_ms = MEAN_COST_PENALTY_MS * u64::from(milliwrites) / mean_milliwrites;
-                (
-                    urgency,
-                    u64::from(weighted_age_ms) + MAX_COST_PENALTY_MS.saturating_sub(penalty_ms),
-                )
-            },
-        );
-        for candidate in &mut candidates {
-            if shortage > 0 {
-                shortage = shortage.saturating_sub(candidate.milliwrites.into());
-            } else {
-                candidate.weighted_age_ms =
-                    candidate.weighted_age_ms.saturating_add(MAX_COST_PENALTY_MS as u32);
-            }
-        }
+    if total_milliwrites * (100 - ESTIMATE_ERROR_PERCENT) <= credit_milliwrites * 100 {
+        return candidates.into();
+    }
+    let mean_milliwrites = (total_milliwrites / candidates.len().max(1) as u64).max(1);
+    for candidate in &mut candidates {
+        let penalty_ms = MEAN_COST_PENALTY_MS * u64::from(candidate.milliwrites) / mean_milliwrites;
+        let bonus_ms = MAX_COST_PENALTY_MS.saturating_sub(penalty_ms) as u32;
+        candidate.weighted_age_ms = candidate.weighted_age_ms.saturating_add(bonus_ms);
     }
     candidates.into()
 }
@@ -616,7 +603,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ranks_a_large_checkpoint_last_only_if_credit_is_slightly_short_and_it_has_not_skipped() {
+    fn ranks_a_large_checkpoint_last_only_if_credit_is_short_and_it_has_not_skipped() {
         let find_rank = |(large_age_ms, credit_milliwrites)| {
             let candidates = (0..10).map(|index| Candidate {
                 urgency: Urgency::Periodic,
@@ -628,8 +615,8 @@ mod tests {
                 rank_candidates(candidates.collect(), credit_milliwrites).into_sorted_vec();
             ranked.iter().rev().position(|candidate| candidate.get_index() == 0).unwrap()
         };
-        let cases = [(350, 1100), (700, 1100), (350, 1135), (350, 1000)];
-        assert_eq!(cases.map(find_rank), [9, 0, 0, 0]);
+        let cases = [(350, 1000), (700, 1000), (350, 1135)];
+        assert_eq!(cases.map(find_rank), [9, 0, 0]);
     }
 
     #[test]
