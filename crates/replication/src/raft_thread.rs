@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_consensus::{
@@ -54,6 +55,14 @@ pub(crate) enum Input {
     TransferLeadership(Option<NodeIndex>),
     Failure(io::Error),
     Stop,
+}
+
+/// Returns the pause after a request for `reader_count` connections. Waking the threads of five
+/// voters takes more processor time than the reads of a millisecond, so a busy node asks less often.
+fn compute_read_interval(reader_count: usize) -> Duration {
+    const READERS_PER_INTERVAL: usize = 6;
+    const MAX_INTERVAL_COUNT: usize = 3;
+    READ_BATCH_INTERVAL * (1 + reader_count / READERS_PER_INTERVAL).min(MAX_INTERVAL_COUNT) as u32
 }
 
 #[derive(Clone)]
@@ -145,8 +154,9 @@ impl RaftThread {
     fn request_reads(&mut self, now: Time) {
         let reads = std::mem::take(&mut *lock(&self.transport.inputs.reads));
         let id = self.consensus.request_read(now);
+        let interval = compute_read_interval(reads.len());
         self.waiting_reads.extend(reads.into_iter().map(|read| (id, read)));
-        (self.has_new_reads, self.next_read_time) = (false, now + READ_BATCH_INTERVAL);
+        (self.has_new_reads, self.next_read_time) = (false, now + interval);
     }
 
     fn publish_status(&self) {
