@@ -153,6 +153,7 @@ impl<'a> Layout<'a> {
             recording_retention: None,
             max_recording_bytes_per_owner: None,
             max_unarchived_log_bytes: None,
+            core_count: self.options.ledger_core_count,
             snapshot_interval_bytes: self.options.snapshot_interval_bytes,
             trusted_proxies: Vec::new(),
             tls: self.issue_certificate(id, NodeIdentity::Ledger(index as NodeIndex))?,

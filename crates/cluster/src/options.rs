@@ -38,6 +38,8 @@ pub struct ClusterOptions {
     pub checkpoint_models: bool,
     /// Executor `i` is pinned to core `executor_cores[i]`, if there is one.
     pub executor_cores: Vec<usize>,
+    /// The `core_count` of each ledger node.
+    pub ledger_core_count: Option<std::num::NonZero<usize>>,
     pub replica_count: usize,
     pub archive_count: usize,
     pub relay_count: usize,
@@ -76,6 +78,7 @@ impl ClusterOptions {
             checkpoint_models: true,
             executor_host_count: 1,
             executor_cores: Vec::new(),
+            ledger_core_count: None,
             replica_count: 0,
             archive_count: 0,
             relay_count: 0,

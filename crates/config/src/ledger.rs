@@ -80,6 +80,9 @@ pub struct LedgerConfig {
     pub max_recording_bytes_per_owner: Option<NonZeroU64>,
     /// The size up to which a voter's log grows while an archive lacks it. The default is 16 GiB.
     pub max_unarchived_log_bytes: Option<u64>,
+    /// The cores for which the node starts threads that serve clients and execute blocks, on a shared
+    /// machine. The default is all that it may use.
+    pub core_count: Option<std::num::NonZero<usize>>,
     /// The least growth of the log between two snapshots. The default is 256 MiB.
     pub snapshot_interval_bytes: Option<u64>,
     /// A connection from these networks counts against the client that `X-Forwarded-For` names.

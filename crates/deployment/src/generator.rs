@@ -72,6 +72,7 @@ impl Generator<'_> {
             recording_retention: self.hosts.recording_retention,
             max_recording_bytes_per_owner: self.hosts.max_recording_bytes_per_owner,
             max_unarchived_log_bytes: self.hosts.max_unarchived_log_bytes,
+            core_count: None,
             snapshot_interval_bytes: None,
             trusted_proxies: self.hosts.list_trusted_proxies(),
             tls: Some(self.write_tls_files(

@@ -49,6 +49,7 @@ pub use execute::{BlockPrefix, PendingBlock, ReadSet, Revoke, RevokeAuthor};
 pub use fixed_limits::list_fixed_limits;
 pub use import::check_import;
 pub use listing::Listing;
+pub use parallel::limit_execution_cores;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;
 pub use recordings::RecordedDelegation;

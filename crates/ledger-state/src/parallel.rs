@@ -4,6 +4,7 @@
 //! and repeats those that a preempted worker has not finished. So a step takes at most the time of
 //! one thread. At `SCHED_IDLE` the workers get half as much time: see `journal/where-the-time-goes.md`.
 
+use std::num::NonZero;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
@@ -14,8 +15,10 @@ const CHUNK_BYTES: usize = 64 * 1024;
 /// A block of 40,000 modeled checkpoints takes about 0.5 s of processor time.
 const MAX_WORKER_COUNT: usize = 7;
 
+static MAX_CORE_COUNT: AtomicUsize = AtomicUsize::new(usize::MAX);
 static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let core_count = core_count.min(MAX_CORE_COUNT.load(Ordering::Relaxed));
     ThreadPoolBuilder::new()
         .num_threads((core_count - 1).clamp(1, MAX_WORKER_COUNT))
         .thread_name(|index| format!("execute-{index}"))
@@ -25,6 +28,11 @@ static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
         .build()
         .expect("the process can start threads")
 });
+
+/// Limits the threads that execute one block. It has no effect after the first parallel step.
+pub fn limit_execution_cores(core_count: NonZero<usize>) {
+    MAX_CORE_COUNT.store(core_count.get(), Ordering::Relaxed);
+}
 
 /// A mapping that workers may have started.
 pub struct PendingMap<T, U, F>(Arc<Job<T, U, F>>);

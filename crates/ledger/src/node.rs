@@ -70,6 +70,7 @@ pub fn run_ledger(
     leasehold_metrics::watch_listener("client_connections", &client_limiter);
     leasehold_metrics::watch_listener("http_connections", &http_limiter);
     config.limits = client_limiter.get_limits();
+    config.core_count.into_iter().for_each(leasehold_ledger_state::limit_execution_cores);
     let genesis = config.load_genesis()?;
     let has_chain_started = match config.requires_start_command {
         true => !config.is_replica() && !has_permit(&config),
@@ -115,7 +116,8 @@ pub fn run_ledger(
     sequencer.set_cpu_clock(leasehold_os::read_thread_clock);
 
     let core_count = thread::available_parallelism()?.get();
-    let client_thread_count = (core_count / 4).clamp(2, 8);
+    let own_core_count = config.core_count.map_or(core_count, usize::from);
+    let client_thread_count = (own_core_count / 4).clamp(2, 8);
     let client_runtime = create_runtime("client", client_thread_count)?;
     let lease_runtime = create_runtime("lease", (core_count / 8).clamp(1, 4))?;
     let watch_runtime = (tokio::runtime::Builder::new_multi_thread().thread_name("watch"))

@@ -7,6 +7,7 @@ mod usage;
 
 use std::fs::File;
 use std::io::BufWriter;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use leasehold_cluster::{Cluster, ClusterOptions, NodeId, Proxies, supports_socket_filters};
 use leasehold_os::{list_cores, reserve_cores};
 use leasehold_protocol::import::ImportWriter;
+use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{Permission, SigningKey};
 
 use self::dedicated_cores::{CoreAssignment, MIN_GENERATOR_COUNT, Thread};
@@ -164,6 +166,16 @@ fn assign_cores(run: &Run, cluster: &Cluster, executors: &[NodeId]) -> Option<Co
     CoreAssignment::new(groups, list_cores())
 }
 
+/// Returns each voter's share of the cores that a heavy run does not dedicate, and one for bursts.
+/// Voters that each started threads for the whole machine would spend it on context switches.
+fn count_ledger_cores(plan: &Plan) -> Option<NonZero<usize>> {
+    let executor_count = plan.scenario.cluster.executor_count;
+    let generators = (0..plan.shard_count).map(format_generator_name).map(Thread::Named).collect();
+    let executors = (0..executor_count).map(NodeId::Executor).map(Thread::EventLoop).collect();
+    let assignment = CoreAssignment::new(vec![generators, executors], list_cores())?;
+    NonZero::new((list_cores().len() - assignment.count_dedicated_cores()) / VOTER_COUNT + 1)
+}
+
 /// Fails as soon as a node exits by itself, because the rest of the run would test another cluster.
 fn monitor_exits(run: &Run, cluster: &Cluster) -> Result<()> {
     while run.sleep_until(run.clock.read() + SECOND) {
@@ -194,6 +206,7 @@ fn start_cluster(
         executor_host_count: settings.executor_host_count,
         zones: (1..=settings.zone_count).map(|number| format!("zone-{number}")).collect(),
         executor_cores: local.executor_cores.clone(),
+        ledger_core_count: (!local.shares_cores).then(|| count_ledger_cores(plan)).flatten(),
         replica_count: settings.replica_count,
         archive_count: settings.archive_count,
         relay_count: settings.relay_count,
