@@ -24,7 +24,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Comparing the voters' results before publishing them](agreement.md)
 - [Every match in every block](block-pipeline.md)
 - [Credits that the nodes can execute in time](execution-limit.md)
-- [Workers that sleep instead of yielding](worker-threads.md)
+- [Threads on a shared machine](worker-threads.md)
 - [Execution as a function of state and block](deterministic-execution.md)
 - [The ledger's state: in memory, in copy-on-write pages](ledger-state.md)
 - [The Raft log and snapshot files](raft-log.md)

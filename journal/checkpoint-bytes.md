@@ -89,3 +89,20 @@ records do not fit the model, and audits one in 32 of the rest. With 1,000 diffe
 The same test found models that were stale at once, and were replaced every 40 blocks. Where all fields grow with time, a tree can tell records apart by their present values, and
 validation samples from among the training samples did not notice. They are now the latest ones, and a record's index has a group for each value, which changes the traces' bytes by at most 0.3 B.
 One such game, in which neighbors differ by a multiple of the time, now gets no model instead of a stale one. Preferring the old value in a near tie did not help it, and the test uses another.
+
+## A fleet's first model
+
+The guess was that small executors train poor models, and need the best one shared. These runs have 42 SMAX matches per executor, on one busy machine. Bytes are a block's, per checkpoint, so they include the commits' headers.
+
+| Matches, writes per block | Executors | Measured from | Bytes | p99 lag |
+|---|---|---|---|---|
+| 672, 40 | 1 | 120 s | 70 | 0.45 s |
+| | 16 | 120 s | 73 | 0.43 s |
+| 1,344, 18 | 2 | 100 s | 104 | 0.8 to 1.2 s |
+| | 32 | 100 s | 329 | 2.0 to 5.6 s |
+| | 32, with an earlier first training | 100 s | 190 | 1.9 s |
+| | The same | 420 s | 130 | 1.3 s |
+
+Their own models are as good: 16 commits' headers are the 3 B of the second row. In the last row, headers are about 7 B more than in the third, and the longer round that they cause makes larger deltas.
+The loss was the time to the first model, since such an executor needs minutes to send 1 MiB. Each lease now trains first after 1 to 16 sixteenths of that, and all inherit the earliest model.
+Sharing later models could only shorten the step from 190 to 130 B, and was not built. No run had 960 executors.

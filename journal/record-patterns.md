@@ -42,6 +42,7 @@ Forty bodies in Chipmunk2D, as in [checkpoint models](checkpoint-models.md), wer
 
 - **The guess was a third of the time.** The symbols fell from 452 to 90, but the profile is now flat: of the instructions, 15% loop over records, 12% load old values, 15% walk trees, and most others decode the 40 changed fields.
   Decoding into a copy of the base, instead of appending each record, changed nothing that could be measured.
+- **BMI2 and AVX2, chosen at run time,** removed 3% of the decoder's instructions, and would need unsafe code.
 - **The training constants are at their optimum.** With the files exchanged, halving or doubling the prices of a split, a level, a leaf's symbol and a bin, the groups per feature, and the least count of a pattern
   changed SMAX at 4 ticks by -0.1 to +1.1 B of 52.1. At 20 ticks, smaller trees gain up to 1%.
 - **A shorter header was not built.** It has 9.4 B. The base sequence (2 B) is the exact fence of bug 97. One checksum for 16 checkpoints would save 3.75 B, but a stale delegation would then fail its 15 neighbors.
