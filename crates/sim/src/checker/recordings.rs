@@ -111,7 +111,8 @@ impl Segment {
             let Some(entry) = self.entries.get(&index).filter(is_kept) else {
                 let losses = self.entries.get(&index).map(|entry| &entry.losses);
                 panic!(
-                    "P9: the recording of delegation {number} lacks the committed entry {index}: losses {losses:?}, uploaders {:?}, attach times {:?}", self.uploaders, self.attach_times
+                    "P9: the recording of delegation {number} lacks the committed entry {index}: losses {losses:?}, uploaders {:?}, attach times {:?}",
+                    self.uploaders, self.attach_times
                 );
             };
             let name = match (entry.is_stored, entry.losses.is_empty()) {

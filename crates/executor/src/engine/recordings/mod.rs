@@ -203,7 +203,11 @@ impl Engine {
         self.recordings.interrupted.remove(&number);
         let Some(index) = self.delegations.find_index(number) else { return };
         let delegation = &mut self.delegations[index];
+        // A promoted standby may have sealed nothing in its term.
+        let gate_term = delegation.get_gate().map(|gate| self.channels.gates[gate.into()].term);
+        let term = gate_term.or(delegation.offer.as_ref().and_then(|offer| Some(offer.term?.1)));
         let Some((recorder, machine)) = delegation.borrow_recorder() else { return };
+        recorder.term = term.unwrap_or(recorder.term);
         if recorder.needs_state {
             recorder.append_state(machine, now);
         }
