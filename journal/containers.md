@@ -21,9 +21,11 @@ A deployment needed SSH, systemd and a run of `init` for each executor. Eight th
 No container runtime ran on the development machine: `crun` refuses its cgroups. Running the output of `helm template` would have tested none of the ordering above.
 So the real API server, scheduler and controllers decide, and a script of 300 lines replaces the kubelet. It found that Helm 4 refuses an upgrade after `kubectl scale`, so the guide scales through the values.
 
+`umoci insert` 0.4.7 wrote a truncated layer, which umoci itself unpacks. GNU tar refuses it, so the script adds a layer that tar has written. skopeo converts the archive to Docker's format.
+
 A rollout of 5 voters, 5 executors, 2 archives, 3 relays and 2 proxies took 47 s under 200 matches. The longest pause was 0.21 s, and nothing reverted.
 
 ## Limits as metrics
 
-Each limit is a `resource` of two metrics, so one alert covers them all, and the next. A metric and an alert per limit would have been 27 of each.
+Each limit is a `resource` of two metrics, so one alert covers them all, and the next. There are about 30.
 A queue that fills and empties between two scrapes is covered by its refusals instead. The public certificate's expiry is that of the last valid pair, which the node serves, and not that of a file whose key does not match.

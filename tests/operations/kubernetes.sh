@@ -23,6 +23,8 @@ unpack_image() {
     mkdir -p image/layout
     "$drill_directory/../../scripts/build-image" "$binary" image/leasehold.tar
     tar --extract --file image/leasehold.tar --directory image/layout
+    # umoci accepts a truncated layer, which is the largest blob.
+    tar --list --file "$(find image/layout/blobs -size +1M)" >/dev/null
     umoci list --layout image/layout >image/tag
     umoci unpack --image "image/layout:$(<image/tag)" image/bundle
     jq --exit-status '.process.user.uid == 65532' image/bundle/config.json
