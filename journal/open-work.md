@@ -91,6 +91,7 @@ Read or seen once, without a case.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - On `dd2522a3`, simulator seed 1115440 returns records after 15.03 s (P4). The report of the lost executor came late, and why was not traced. No later sweep of client cuts has shown it.
+- `--faults slow_blocks` and `repeated_outages` of the simulator fail about 1 seed in 100 beside the other faults: by bug 61, by gaps beyond 4.5 s, and by reassignments that count blocks. The checker does not tell these from new bugs.
 - A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 

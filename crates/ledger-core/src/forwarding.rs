@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use leasehold_consensus::Term;
 use leasehold_protocol::wire::{LedgerResponse, RequestId, decode_value};
-use leasehold_protocol::{Error, LeaseId, NodeIndex, SignedTransaction, Time};
+use leasehold_protocol::{DelegationNumber, Error, LeaseId, NodeIndex, SignedTransaction, Time};
 
 use crate::leader::{refuse_request, report_undecided};
 use crate::peer_message::{Message, NO_LEASE, encode_message, find_other_leader};
@@ -37,6 +37,8 @@ pub(crate) struct Forwarder {
     relays: Relays,
     relayed: RelayedRequests,
     pub uploads: UploadRoutes,
+    /// The reports that wait for a leader. Between short terms, each repetition could miss one.
+    pub held_reports: BTreeMap<DelegationNumber, LeaseId>,
 }
 
 impl Forwarder {

@@ -209,6 +209,11 @@ impl Sequencer {
         self.view.versions.check_not_outdated(self.view.state.get_active_version())?;
         self.publish_agreement();
         self.start_leading(now);
+        if self.view.leader.is_some() {
+            for (number, lease) in std::mem::take(&mut self.forwarder.held_reports) {
+                self.handle_command(now, Command::ReportUnreachable { lease, number });
+            }
+        }
         self.start_snapshot();
         Ok(())
     }
@@ -270,6 +275,9 @@ impl Sequencer {
             (None, Command::Submit { requester, .. } | Command::Commit { requester, .. }) => {
                 let error = Error::NotLeader { leader: self.view.leader };
                 self.outputs.push_back(refuse_request(requester, error));
+            }
+            (None, Command::ReportUnreachable { lease, number }) => {
+                self.forwarder.held_reports.insert(number, lease);
             }
             (None, _) => {}
         }

@@ -44,7 +44,7 @@ impl BlockTimes {
         times
     }
 
-    /// Whether a deadline in blocks would be too late.
+    /// Whether a deadline in blocks would be too late, and so would a revoke after a move.
     pub fn are_slow(self) -> bool {
         self.repeated > BLOCK_TIME + SLOW_PUBLICATION_TIME
     }
@@ -70,9 +70,9 @@ impl BlockTimes {
         }
     }
 
-    /// Whether a delegation without writers can move, and its successor still be revoked in time.
-    pub fn permits_move(self) -> bool {
-        2 * WRITER_SILENCE_TIMEOUT + 4 * self.repeated + 2 * REQUEST_TIME <= MAX_LOCKED_TIME
+    /// Whether a standby can still take over after the block of a checkpoint in flight.
+    pub fn permits_late_handover(self) -> bool {
+        4 * self.longest + TAKEOVER_TIME <= MAX_LOCKED_TIME
     }
 
     /// Returns the silence of its writers after which a delegation must be reverted, or `None` if
@@ -99,6 +99,8 @@ const _: () = {
     // P4: while it requests none, there is time for a move, a revoke and its deadline.
     let fast_ms = BLOCK_TIME.as_millis() + SLOW_PUBLICATION_TIME.as_millis();
     assert!(silence_ms + request_ms + 2 * fast_ms + ttl_ms + 2 * fast_ms <= budget_ms);
+    // P4: or for a move, and the same silence and a revoke on its successor, with three blocks each.
+    assert!(2 * (silence_ms + request_ms + 3 * fast_ms) <= budget_ms);
 };
 
 #[test]

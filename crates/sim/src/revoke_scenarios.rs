@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use leasehold_protocol::{DelegationNumber, EndReason, Time};
+use leasehold_protocol::{Assignment, DelegationNumber, EndReason, Time};
 
 use crate::checker::{Checker, MAX_LOCKED_TIME};
 use crate::cluster::{CLIENTS, Cluster, ProcessIndex, VOTERS, parse_executor_name};
@@ -52,6 +52,10 @@ fn find_current(checker: &Checker, mut number: DelegationNumber) -> Option<Deleg
         number = successor?.number;
     }
     Some(number)
+}
+
+fn find_assignment(checker: &Checker, number: DelegationNumber) -> Option<Assignment> {
+    Some(checker.find_delegation(number)?.assignment)
 }
 
 /// Returns the run's counters. Panics if a promise is broken.
@@ -110,18 +114,26 @@ pub fn run_revoke_scenario(seed: u64, scenario: RevokeScenario) -> Counters {
         true => context.checker.iterate_unreachable().collect(),
         false => &requested - &std::mem::take(&mut context.due_revokes),
     };
-    let initial = locked.clone();
-    while !locked.is_empty() {
+    let initial =
+        Vec::from_iter(locked.iter().map(|&number| find_assignment(&context.checker, number)));
+    loop {
         if matches!(scenario.primary, PrimaryFault::CutFromLedger | PrimaryFault::Kill) {
             run.world.context.checker.record_executor_fault(primary);
+        }
+        if locked.is_empty() {
+            break;
         }
         let height = run.world.context.checker.get_height();
         run.run_until(MAX_LOCKED_TIME, |context| context.checker.get_height() > height);
         let (checker, locked_time) = (&run.world.context.checker, run.available_time - start_time);
         assert!(locked_time <= MAX_LOCKED_TIME, "P4: {locked:?} are locked for {locked_time:?}");
         locked = locked.into_iter().filter_map(|number| find_current(checker, number)).collect();
-        // An executor that is unreachable and slow too has a deadline of its own.
-        locked.retain(|number| scenario.primary == PrimaryFault::None || initial.contains(number));
+        // A token's expiry ends its reports. Beside a slow link, another executor has its own 15 s.
+        locked.retain(|&number| match initial.contains(&find_assignment(checker, number)) {
+            _ if !scenario.is_automatic => true,
+            true => checker.iterate_unreachable().any(|other| other == number),
+            false => scenario.primary == PrimaryFault::None,
+        });
         if let LedgerFault::Outages = scenario.ledger {
             restart_voters(&mut run);
         }

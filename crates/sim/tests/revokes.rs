@@ -28,10 +28,10 @@ fn list_slow_syncs() -> [LedgerFault; 4] {
     SYNC_TIMES_MS.map(|sync_ms| LedgerFault::SlowSyncs(Duration::from_millis(sync_ms)))
 }
 
-/// Bugs 338 and 342. With syncs of 4 s, a checkpoint in flight can hide the slow link (bug 61).
+/// Bugs 338 and 342.
 #[test]
 fn returns_a_revoked_match_through_its_standby_if_the_primarys_link_is_slow() {
-    check_scenarios(&list_slow_syncs()[..3], PrimaryFault::SlowLink, false, "executor.promoted");
+    check_scenarios(&list_slow_syncs(), PrimaryFault::SlowLink, false, "executor.promoted");
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //! The leader times an owner's revoke. Only this executor knows when its writers fell silent, so it
 //! times an automatic one, and requests the revert itself if the ledger's deadline would be too late.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use leasehold_protocol::revoke_budget::{BlockTimes, FINAL_UPLOAD_TIME, RECENT_BLOCK_COUNT};
 use leasehold_protocol::{Body, DelegationNumber, Ending, Height, PrincipalId, Time};
@@ -14,6 +15,9 @@ use super::ledger::timers::REVOKE_RETRY_BLOCKS;
 use super::revoke_ranges::get_max_list_length;
 use super::state::schedule::Urgency;
 use super::withdrawals::MAX_CONTACT_AGE;
+
+/// An echo takes twice as long in each direction of the slowest supported link.
+const MAX_ECHO_DELAY: Duration = Duration::from_millis(100);
 
 struct SilentRevoke {
     request_time: Time,
@@ -27,6 +31,10 @@ pub(super) struct RevokeDeadlines {
     block_times: VecDeque<Time>,
     /// The delegations that this executor has revoked because no writer reaches them.
     revokes: BTreeMap<DelegationNumber, SilentRevoke>,
+    /// The delegations with a standby whose revoke the leader has announced.
+    announced: BTreeSet<DelegationNumber>,
+    /// When the echo for those left, and when it returned.
+    echo: Option<(Time, Option<Time>)>,
 }
 
 impl RevokeDeadlines {
@@ -37,6 +45,10 @@ impl RevokeDeadlines {
 
     pub fn get_block_times(&self, now: Time) -> BlockTimes {
         BlockTimes::from_ages(self.block_times.iter().map(|&time| now - time))
+    }
+
+    pub fn record_echo(&mut self, now: Time) {
+        self.echo.iter_mut().for_each(|(_, answer_time)| _ = answer_time.get_or_insert(now));
     }
 
     /// A repeated revoke keeps its time.
@@ -58,6 +70,34 @@ impl Engine {
                 self.delegations.schedule.raise_urgency(index, Urgency::Moved);
             }
             self.delegations.schedule.mark_silent(index);
+            self.deadlines.announced.extend(self.delegations[index].get_gate().map(|_| number));
+        }
+    }
+
+    /// The leader requests no handover while an earlier checkpoint waits for its block, although a
+    /// slow link would then leave no time for the final one. An echo measures a link that is idle.
+    pub(super) fn hand_over_announced(&mut self, now: Time) {
+        let Self { deadlines, delegations, voters, .. } = self;
+        let find_unsent = |number| {
+            delegations.find_index(number).filter(|&index| !delegations[index].has_sent_final)
+        };
+        deadlines.announced.retain(|&number| find_unsent(number).is_some());
+        if deadlines.announced.is_empty() || deadlines.get_block_times(now).permits_late_handover()
+        {
+            deadlines.echo = None;
+            return;
+        }
+        let (send_time, answer_time) = *deadlines.echo.get_or_insert_with(|| {
+            voters.send_path_echo(now);
+            (now, None)
+        });
+        let uplink = &voters.transfers.uplink;
+        if uplink.is_slow()
+            || answer_time.unwrap_or(now) - send_time > uplink.get_round_trip() + MAX_ECHO_DELAY
+        {
+            let indexes =
+                Vec::from_iter(deadlines.announced.iter().copied().filter_map(find_unsent));
+            indexes.into_iter().for_each(|index| _ = self.request_handover(index, now));
         }
     }
 

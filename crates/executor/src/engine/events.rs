@@ -145,6 +145,7 @@ impl Engine {
             }
             LedgerResponse::Answer { id, answer: Answer::Echo(_), .. } => {
                 self.voters.record_answer(node, id, now);
+                self.deadlines.record_echo(now);
                 self.update_standby(now, |standby, _| standby.record_echo(id));
             }
             LedgerResponse::Answer { id, height, answer: Answer::Group(report) } => {

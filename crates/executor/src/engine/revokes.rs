@@ -40,6 +40,7 @@ impl Engine {
         self.revoke_unreachable(now);
         self.withdraw_revokes(now);
         self.revert_overdue(now);
+        self.hand_over_announced(now);
     }
 
     fn revoke_unreachable(&mut self, now: Time) {
@@ -144,7 +145,7 @@ impl Engine {
 
     /// Asks the delegation's standby, which has its uncommitted transactions, to take its group
     /// over. Returns false if it has none.
-    fn request_handover(&mut self, index: DelegationIndex, now: Time) -> bool {
+    pub(super) fn request_handover(&mut self, index: DelegationIndex, now: Time) -> bool {
         self.delegations[index].get_gate().is_some_and(|gate| {
             self.standby.groups.request_handover(self.channels.gates[gate.into()].group, now)
         })

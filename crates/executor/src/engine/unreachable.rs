@@ -131,7 +131,7 @@ impl UnreachableReports {
             return Vec::new();
         }
         self.mark_silent_delegations(delegations, channels, now);
-        let (mut revoked, permits_move) = (Vec::new(), block_times.permits_move());
+        let (mut revoked, permits_move) = (Vec::new(), !block_times.are_slow());
         self.reports.retain(|&number, report| {
             report.expires_at = report.expires_at.min(now + UNREACHABLE_REPORT_LIFETIME);
             if (report.is_move_requested || report.revoke_time.is_some())

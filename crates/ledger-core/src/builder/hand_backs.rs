@@ -11,8 +11,8 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::revoke_budget::FINAL_UPLOAD_TIME;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
-    Backlog, Body, DelegationNumber, Demand, Height, LeaseId, PrincipalId, Time, UnreachableReport,
-    WriteCredit,
+    Backlog, Body, Commit, DelegationNumber, Demand, Height, LeaseId, PrincipalId, Time,
+    UnreachableReport, WriteCredit,
 };
 
 use super::Builder;
@@ -59,6 +59,8 @@ pub(super) struct HandBacks {
     has_sealed_revoke: bool,
     /// The revoked delegations whose primaries were told since the last opening.
     announced: BTreeSet<DelegationNumber>,
+    /// The primaries that have reported no demand since such a notice, each with the time when it is overdue.
+    answer_deadlines: BTreeMap<LeaseId, Time>,
     /// The writes of small and of large checkpoints with a deadline that have no credit yet.
     demands: BTreeMap<LeaseId, [u32; 2]>,
     /// What can still be advanced before the next opening.
@@ -112,6 +114,7 @@ impl HandBacks {
     }
 
     pub fn record_demand(&mut self, lease: LeaseId, demand: &Demand) {
+        self.answer_deadlines.remove(&lease);
         match [&demand.backlogs.small, &demand.backlogs.large].map(count_deadline_writes) {
             [0, 0] => self.demands.remove(&lease),
             write_counts => self.demands.insert(lease, write_counts),
@@ -149,6 +152,7 @@ impl Builder {
             (state.get_height(), now + FINAL_UPLOAD_TIME);
         hand_backs.reports = Targets::default();
         hand_backs.demands.retain(|&lease, _| !state.has_lease_ended(lease));
+        hand_backs.answer_deadlines.retain(|&lease, _| !state.has_lease_ended(lease));
     }
 
     /// If false, `drive_hand_backs` does nothing.
@@ -165,6 +169,7 @@ impl Builder {
         let is_needed = revokes.values().any(|&height| height <= late_height);
         if is_needed {
             self.hand_backs.upload_deadline = now + (open_time - now) / 2;
+            self.hand_backs.spare_writes = self.parameters.budget.get_block_writes();
         }
         is_needed
     }
@@ -177,6 +182,9 @@ impl Builder {
         let unannounced = (revokes.into_iter())
             .filter(|&(number, height)| height > *published_height && announced.insert(number));
         let notices = group_by_primary(state, unannounced.map(|(number, _)| number));
+        for &lease in notices.keys() {
+            self.hand_backs.answer_deadlines.entry(lease).or_insert(now + FINAL_UPLOAD_TIME / 2);
+        }
         let credits = self.advance_credits(state.get_height() + 1);
         let responses = (reports.into_iter())
             .map(|(lease, numbers)| (lease, LedgerResponse::ReportedUnreachable(numbers)))
@@ -236,7 +244,8 @@ impl Builder {
         state: &State,
         revokes: &BTreeMap<DelegationNumber, Height>,
     ) -> Vec<(LeaseId, LedgerResponse)> {
-        let HandBacks { demands, published_height, upload_deadline, .. } = &self.hand_backs;
+        let HandBacks { demands, answer_deadlines, published_height, upload_deadline, .. } =
+            &self.hand_backs;
         let overdue_height = self.expiries.find_overdue_height(now, state);
         let heights =
             overdue_height + 1..=self.expiries.find_late_height(now, state, HAND_BACK_BLOCKS);
@@ -244,10 +253,13 @@ impl Builder {
         if due.peek().is_none() {
             return Vec::new();
         }
-        let mut queued_numbers = BTreeSet::new();
-        for queued in self.commits.iterate_commits() {
-            if let Body::Commit(commit) = &queued.transaction.transaction.body {
-                queued_numbers.extend(commit.checkpoints.iter().map(|sent| sent.delegation));
+        // Whether each queued checkpoint is a final one.
+        let mut queued = BTreeMap::new();
+        for entry in self.commits.iterate_commits() {
+            if let Body::Commit(Commit { checkpoints, .. }) = &entry.transaction.transaction.body {
+                queued.extend(
+                    checkpoints.iter().map(|sent| (sent.delegation, sent.ending.is_some())),
+                );
             }
         }
         // A delegation has one checkpoint in flight, so its final one waits for that one's block.
@@ -259,8 +271,10 @@ impl Builder {
                 && let Some(group) = state.find_group(membership.group)
                 && let Some(standby) = group.standby
                 && membership.promotion_height < revoke_height.min(state.get_height())
-                && row.committed_height < min_waiting_height
-                && !queued_numbers.contains(&number)
+                && let is_waiting = (row.committed_height >= min_waiting_height || queued.contains_key(&number))
+                && let is_silent = answer_deadlines.get(&group.primary).is_some_and(|&time| now >= time)
+                && (is_silent || !is_waiting)
+                && queued.get(&number) != Some(&true)
                 // Without credit, the standby could send nothing either.
                 && !demands.contains_key(&group.primary)
             {

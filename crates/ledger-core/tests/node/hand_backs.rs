@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use leasehold_consensus::Event;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Body, DelegationNumber, Demand, LeaseId, UnreachableReport};
+use leasehold_protocol::*;
 
 use crate::fixture::*;
 use crate::liveness::start_cluster;
@@ -79,4 +80,24 @@ fn advances_at_most_one_block_of_credit() {
         }
     });
     assert_eq!(write_counts, [60, BLOCK_WRITES - 60, 0]);
+}
+
+/// Bug 340.
+#[test]
+fn keeps_a_report_until_there_is_a_leader() {
+    let (mut node, lease) = start_match();
+    node.commit_log();
+    node.deliver_event(Event::Following { leader: None });
+    let key = get_key(BOB);
+    let (signer, access) = (key.get_public_key(), Access::Owner { lease });
+    let token = Token { chain_id: CHAIN_ID, signer, valid_until_height: Height::MAX, access };
+    node.send_request(BOB, LedgerRequest::Authenticate(token.sign(&key)));
+    let (consistency, query) =
+        (Consistency::MinHeight(Height(0)), Query::UnreachableDelegation(NUMBER));
+    node.send_request(BOB, LedgerRequest::Query { id: 1, consistency, query });
+    node.win_election();
+    report_demand(&mut node, 0);
+    assert!(
+        node.take_responses(EXECUTOR).contains(&LedgerResponse::ReportedUnreachable(vec![NUMBER]))
+    );
 }
