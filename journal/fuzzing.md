@@ -15,6 +15,8 @@ One run of 50 s each, with debug assertions and overflow checks and without a sa
 | `transactions` | 308,739 |
 | `data_directory` | 8,294 |
 
+`recordings` ran 88,000 inputs without a failure. Each that reaches the archive opens a database, so it is slow.
+
 HTTP, WebSocket and TLS are parsed by libraries. schemathesis covers the HTTP handlers.
 
 It gives the two reads of keys ASCII only, because JSON Schema cannot state a limit in bytes. The system test `key_encoding.rs` covers the

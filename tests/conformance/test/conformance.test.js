@@ -459,6 +459,11 @@ describe("with two archives", { concurrency: 3, timeout: 300_000 }, () => {
       await assert.rejects(guest("recording match"), { code: "unauthorized" });
       await assert.rejects(run("recording other"), { code: "not_found" });
 
+      await run(`delegate race race runner record,program=${await run(`deploy ${RACE_PROGRAM}`)}`);
+      await run("call race roll");
+      await run("finish race won");
+      assert.match(await run("recording race"), new RegExp(` \\d+:0:${toHex("roll")}:0:runner:`));
+
       // The values exceed one page.
       await run("delegate large large large record");
       for (let index = 0; index < 20; index++)
