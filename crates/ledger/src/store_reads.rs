@@ -1,10 +1,9 @@
 //! How a node's threads wait for its record store, and how long they have been waiting.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::{io, thread};
 
 use leasehold_ledger_core::MAX_PREFETCH_KEYS;
@@ -16,14 +15,22 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 /// The reads that a solid-state disk needs in flight for its full rate.
 pub(crate) const READ_THREAD_COUNT: usize = 32;
 
-/// The start and the serial number of each wait in progress. A process runs one node.
-static WAITS: Mutex<BTreeSet<(Time, u64)>> = Mutex::new(BTreeSet::new());
-static WAIT_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The start of one thread's wait in progress. Readers share no lock, which each would miss twice.
+type WaitStart = Mutex<Option<Time>>;
+
+/// Those of all threads that have waited. A process runs one node.
+static WAIT_STARTS: Mutex<Vec<Weak<WaitStart>>> = Mutex::new(Vec::new());
 /// What a test adds to each read, in milliseconds.
 #[cfg(feature = "fault-injection")]
 pub(crate) static INJECTED_DELAY_MS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
+    static WAIT_START: Arc<WaitStart> = {
+        let wait_start = Arc::default();
+        lock_mutex(&WAIT_STARTS).push(Arc::downgrade(&wait_start));
+        wait_start
+    };
+    static HAS_LEFT_RUNTIME: Cell<bool> = const { Cell::new(false) };
     static THREAD_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
     static IS_SEQUENCER: Cell<bool> = const { Cell::new(false) };
 }
@@ -31,12 +38,14 @@ thread_local! {
 /// The time that the sequencer's thread has spent in completed waits, in nanoseconds.
 static SEQUENCER_WAIT_NANOS: AtomicU64 = AtomicU64::new(0);
 
-fn lock_waits() -> MutexGuard<'static, BTreeSet<(Time, u64)>> {
-    WAITS.lock().expect("no holder panics")
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }
 
 pub(crate) fn find_oldest_wait() -> Option<Time> {
-    lock_waits().first().map(|&(start_time, _)| start_time)
+    let mut wait_starts = lock_mutex(&WAIT_STARTS);
+    wait_starts.retain(|wait_start| wait_start.strong_count() > 0);
+    wait_starts.iter().filter_map(|wait_start| *lock_mutex(&*wait_start.upgrade()?)).min()
 }
 
 pub(crate) fn mark_sequencer_thread() {
@@ -58,16 +67,21 @@ pub(crate) fn run_turn<T>(expects_waits: bool, turn: impl FnOnce() -> T) -> (T, 
 
 /// `block_in_place` would panic in a runtime that has only one thread.
 fn leave_runtime<T>(run: impl FnOnce() -> T) -> T {
-    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+    if HAS_LEFT_RUNTIME.replace(true) {
+        return run();
+    }
+    let result = match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
         Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(run),
         _ => run(),
-    }
+    };
+    HAS_LEFT_RUNTIME.set(false);
+    result
 }
 
 pub(crate) fn wait_for_store<T>(read: impl FnOnce() -> T) -> T {
-    let (start_time, number) = (read_clock(), WAIT_COUNT.fetch_add(1, Relaxed));
+    let start_time = read_clock();
     THREAD_WAIT_COUNT.set(THREAD_WAIT_COUNT.get() + 1);
-    lock_waits().insert((start_time, number));
+    WAIT_START.with(|wait_start| *lock_mutex(wait_start) = Some(start_time));
     let result = leave_runtime(|| {
         #[cfg(feature = "fault-injection")]
         while (read_clock() - start_time).as_millis() < INJECTED_DELAY_MS.load(Relaxed).into() {
@@ -75,7 +89,7 @@ pub(crate) fn wait_for_store<T>(read: impl FnOnce() -> T) -> T {
         }
         read()
     });
-    lock_waits().remove(&(start_time, number));
+    WAIT_START.with(|wait_start| *lock_mutex(wait_start) = None);
     if IS_SEQUENCER.get() {
         SEQUENCER_WAIT_NANOS.fetch_add((read_clock() - start_time).as_nanos() as u64, Relaxed);
     }
