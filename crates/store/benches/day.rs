@@ -1,8 +1,8 @@
 //! One node's state machine on the real store, through a simulated day of matches:
-//! `cargo bench --workspace --bench day -- [RECORDS [MATCHES [LIFETIME_S [MATCH_RECORDS [HOURS]]]]] [cold]`.
+//! `cargo bench --workspace --bench day -- [RECORDS [MATCHES [LIFETIME_S [MATCH_RECORDS [HOURS]]]]]`.
 //!
 //! It runs as fast as it can, with a leader's quota checks, and without checkpoints, which never
-//! reach the store. The store is in `TMPDIR`. With `cold`, each block finds none of it in the page cache.
+//! reach the store. The store is in `TMPDIR`.
 
 #[allow(dead_code, unused_imports, unused_macros)]
 #[path = "../../ledger-state/tests/state_machine/fixture.rs"]
@@ -11,7 +11,7 @@ mod fixture;
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::hint::black_box;
-use std::io::{self, BufReader, BufWriter, Cursor, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, BufWriter, Cursor, Read, Seek, SeekFrom, Write};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -30,6 +30,11 @@ const LEASE_MATCH_COUNT: u64 = 5000;
 /// As on a node.
 const PREFETCH_THREAD_COUNT: usize = 32;
 const MAX_SET_COUNT: usize = 400;
+/// 1,400 a second.
+const BLOCK_START_COUNT: u64 = 560;
+const COLD_BLOCK_COUNT: u64 = 20;
+/// A longer stream would have the same rate.
+const MAX_STREAM_BYTES: u64 = 3 << 30;
 const READ_COUNT: u64 = 200_000;
 /// A prime, so its multiples visit every record once before any repeats.
 const RECORD_STRIDE: u128 = 2_305_843_009_213_693_951;
@@ -66,6 +71,23 @@ impl Read for GeneratedImport {
 impl Seek for GeneratedImport {
     fn seek(&mut self, _: SeekFrom) -> io::Result<u64> {
         Err(io::Error::other("a sorted import is read once"))
+    }
+}
+
+/// Is full after `MAX_STREAM_BYTES`.
+struct LimitedSink {
+    byte_count: u64,
+}
+
+impl Write for LimitedSink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = if self.byte_count < MAX_STREAM_BYTES { bytes.len() } else { 0 };
+        self.byte_count += length as u64;
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -110,6 +132,7 @@ struct Day {
     store: StoreDirectory,
     record_count: u64,
     match_record_count: u64,
+    /// Each block finds none of the store in the page cache.
     is_cold: bool,
     start_count: u64,
     /// The oldest ends first.
@@ -262,10 +285,12 @@ impl Day {
         assert_eq!(state.get_hash(), expected_hash);
         println!("loading the restart point, cold: {:.2?}", start_time.elapsed());
         for label in ["cold", "warm"] {
-            let mut output = BufWriter::new(File::create("/dev/null").unwrap());
-            let old_bytes = read_process_field("io", "wchar:");
-            let [time, _] = measure_times(|| state.write_snapshot(&mut output).unwrap());
-            let megabytes = (read_process_field("io", "wchar:") - old_bytes) as f64 / 1e6;
+            let mut output = LimitedSink { byte_count: 0 };
+            let [time, _] = measure_times(|| {
+                let result = state.write_snapshot(&mut output);
+                assert!(result.is_ok() || output.byte_count >= MAX_STREAM_BYTES, "{result:?}");
+            });
+            let megabytes = output.byte_count as f64 / 1e6;
             println!("streaming a backup, {label}: {:.0} MB/s", megabytes / time.as_secs_f64());
         }
     }
@@ -306,14 +331,14 @@ fn main() {
         store,
         record_count,
         match_record_count,
-        is_cold: std::env::args().any(|argument| argument == "cold"),
+        is_cold: false,
         start_count: 0,
         live_matches: VecDeque::new(),
         snapshot_height: Height(0),
         totals: Totals::default(),
     };
     while day.start_count < match_count {
-        day.run_block((match_count - day.start_count).min(560), 0);
+        day.run_block((match_count - day.start_count).min(BLOCK_START_COUNT), 0);
     }
     day.print_totals("start");
     let count_ends = |blocks| {
@@ -323,8 +348,8 @@ fn main() {
     for block in 1..=block_count {
         let end_count = count_ends(block) - count_ends(block - 1);
         day.run_block(end_count, end_count);
-        if block % HOUR_BLOCKS == 0 || block == block_count {
-            day.print_totals(&format!("hour {:.1}", block as f64 / HOUR_BLOCKS as f64));
+        if block % block_count.div_ceil(4).min(HOUR_BLOCKS) == 0 || block == block_count {
+            day.print_totals(&format!("hour {:.2}", block as f64 / HOUR_BLOCKS as f64));
         }
     }
     let end = day.start_count * match_record_count;
@@ -332,5 +357,9 @@ fn main() {
     let free_positions = end..end + record_count - live_record_count;
     day.measure_reads("reads from the store, warm", free_positions.clone(), false);
     day.measure_reads("reads from the store, cold", free_positions, true);
+    day.is_cold = true;
+    let end_count = BLOCK_START_COUNT.min(match_count);
+    (0..COLD_BLOCK_COUNT).for_each(|_| day.run_block(end_count, end_count));
+    day.print_totals("cold");
     day.measure_restart_and_streams();
 }

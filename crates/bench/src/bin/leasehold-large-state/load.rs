@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
-use leasehold_client::{Client, Delegation, NodeChoice, ReadOptions, Transaction};
+use leasehold_client::{
+    Client, ClientOptions, Delegation, NodeChoice, ReadOptions, RequestOptions, Transaction,
+};
 use leasehold_cluster::{Cluster, NodeId};
 use leasehold_protocol::KeyList;
 use tokio::runtime::Runtime;
@@ -21,6 +23,8 @@ const LIVE_MATCH_COUNT: u64 = 400;
 const FINISH_BATCH_LENGTH: usize = 500;
 const CONNECTION_COUNT: usize = 8;
 const READER_COUNT: u32 = 2048;
+/// The requests in flight are a queue, which takes over the default timeout on a slow disk.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 /// Executors admit their first delegations slowly.
 const WARMUP_DURATION: Duration = Duration::from_secs(8);
 /// With the warm-up, the budget then starts matches of at most 2 million records.
@@ -84,10 +88,12 @@ impl Load {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let _context = runtime.enter();
-        let clients = (0..CONNECTION_COUNT).map(|_| Client::new(&cluster.get_profile()));
+        let request = RequestOptions { timeout: REQUEST_TIMEOUT, ..RequestOptions::default() };
+        let options = ClientOptions { request, ..ClientOptions::default() };
+        let create_client = || Client::with_options(&cluster.get_profile(), options);
+        let clients = (0..CONNECTION_COUNT).map(|_| create_client());
         let clients = clients.collect::<Result<_, _>>()?;
-        let (client, is_stopping) =
-            (Client::new(&cluster.get_profile())?, Arc::<AtomicBool>::default());
+        let (client, is_stopping) = (create_client()?, Arc::<AtomicBool>::default());
         let writer = runtime.spawn(write_records(client, is_stopping.clone()));
         let record_count = arguments.record_count;
         Ok(Self {

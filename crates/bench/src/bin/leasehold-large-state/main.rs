@@ -101,6 +101,18 @@ fn find_follower(cluster: &Cluster) -> Result<NodeId> {
     cluster.list_ledgers().find(|&node| node != leader).context("the cluster has no follower")
 }
 
+/// A node reads all of its records after a start, which would count as the cost of the first reads.
+fn wait_for_scrubs(cluster: &Cluster) -> Result<()> {
+    let deadline = Instant::now() + TIMEOUT;
+    for node in cluster.list_ledgers() {
+        while !cluster.read_log_tail(node, usize::MAX).contains("verified the records") {
+            ensure!(Instant::now() < deadline, "{node} has not verified its records");
+            thread::sleep(SAMPLE_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
 fn measure_reads(cluster: &Cluster, load: &Load, is_cold: bool, is_live: bool) -> Result<()> {
     let node = find_follower(cluster)?;
     let name = if is_live { "reads of live matches" } else { "point reads" };
@@ -167,6 +179,7 @@ fn main() -> Result<()> {
         ..ClusterOptions::new(&binary, directory)
     };
     let cluster = start_cluster(&options, "import", import_bytes)?;
+    wait_for_scrubs(&cluster)?;
     let load = Load::new(&cluster, &arguments)?;
     measure_reads(&cluster, &load, false, true)?;
     measure_reads(&cluster, &load, false, false)?;
