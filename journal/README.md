@@ -41,6 +41,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Recordings](recordings.md)
 - [The record map: change sets above a store](record-store.md)
 - [Keeping disk reads off a block's path](prefetching.md)
+- [The store's limits at full size](large-states.md)
 
 ## Checkpoints
 

@@ -27,13 +27,12 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 Nodes keep their records in [the store](record-store.md#nodes-on-the-store). These limits remain:
 
-- An empty voter loads the genesis import before it fetches a state, since the handshake needs its hash. That is 40% of its catch-up.
+- An empty voter without its start marker loads the genesis before it fetches a state. With archives, it replays a chain's first GiB of log instead of fetching one.
 - A compaction syncs 64 MB at once, where a snapshot syncs every 16 MiB. Whether that delays the syncs of the log is not measured.
 - Snapshots and backups of the format versions 1 and 2 are migrated in memory.
 - A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.
-- A listing and a prefix claim pass over every deletion under their prefix that no compaction has dropped, and neither a slice nor a quota bounds that.
-- A slow store on a follower throttles no transaction, so its change sets can outgrow their quota. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
-- A hand-back of 50 scattered records takes 0.3 ms of the cleanup, which no quota of time bounds. So 1,400 starts and ends a second stretch the blocks, and a restart then replays for over 15 s ([figures](prefetching.md#results)).
+- A prefix claim passes over the unmerged deletions under its prefix. One that has no prefetch, as in a replay, also passes once over the stored ones.
+- Three followers with stalled merges stop the chain, instead of only its clients' transactions. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
 - Not measured: 500 million records, `million-players`, a day at full scale, and `leasehold-large-state` above 3 million records or on a quiet host.
 
 ## Containers
@@ -76,7 +75,6 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 - HTTP watches that are over two blocks behind each encode their own event, so 400 unread ones can exhaust the budget of events. `watches_that_are_not_read_cost_no_other_client_a_response` failed that way once, at a load average of 130.
 - A modified client can name an old position and get up to 16 kB of updates from before its slot's reset. Of several renewals during one outage, only the first and the last token are kept.
-- Lookups of absent names of 1 MiB could grow the entry cache to about 512 MiB.
 Read or seen once, without a case.
 
 - If an executor dies while its registration is in flight, its successor names the lease before that one. The matches of the unknown lease then wait for its expiry and their recovery timeout.
