@@ -55,3 +55,20 @@ So each version of the store remembers the runs that a scan has passed over, and
 Only the leader's own store defers transactions. A follower now waits with its next block while a merge is running and its change sets exceed twice the leader's limit. It still stores entries and votes.
 The wait counts as one for the store, so a node that wins an election meanwhile hands over. Three such followers stop the chain until one has merged, where they used to run out of memory.
 Reporting the sizes to the leader would defer only clients' transactions in that case, and was not built.
+
+## Results
+
+[The sizing page](../docs/quotas.md#measured) has the figures of a quiet 32-core machine, one run each. What it leaves out:
+
+- An earlier run at 60 million records had 1,500 starts a second, 1,470 with hand-backs, and 341 cold. Its reads were at 42,000 and 10,000 per core-second, against 50,004 and 11,500 in the second.
+  Between them the benchmark began to wait for the first scrub, and the readers stopped sharing one mutex. Their shares of the gain are unknown.
+- That earlier run failed in the cold starts with hand-backs, when a request exceeded the default timeout of 30 s. The benchmark keeps 3,200 in flight, and now gives them 300 s. The longest direct write of the second run took 7.2 s.
+- **Cold starts miss 700 a second on the cluster**, with 359, or 325 with hand-backs. Five voters read 90,000 keys a second from one disk there. One node alone read 75,000 a second in `day`,
+  where a block of 560 took 373 ms to prefetch and 121 ms to execute. So the disk is probably the limit, but no cluster with a disk for each voter has run.
+- **Cold reads miss 15,000 per core-second on the cluster.** The store alone gives 15,000 to 16,000, and the rest is the connection and the read index.
+- At 500 million records a block of 560 starts and hand-backs took 115 to 142 ms, and 99 to 129 ms at 50 million. Its merge took 124 ms on average, on its own thread in a node.
+- Those runs merged 2 GB of changes, so no compaction had reached the last level. The store wrote 28 MB/s at 1,400 starts a second, which is 4 MB/s at 190. The steady state at that size is not measured.
+- `million-players` ran once on a contended host, and was cut off after 160 s of its final check, which reads all 60 million records from each of five nodes. So it has no verdict.
+  Until then it had no violation. Samples of its progress had a lag of 17.6 and 17.7 s, against 18.2, and a p99 read of 46 to 135 ms, against 25. A voter had 5.0 GiB, against 6.
+- The day of 200,000 matches ran for 26 hours at the full 190 ends a second, with one record per match, since 50 would take about five hours. The charged state stopped at 7.6 GiB after 24 hours.
+  The process had 467 MiB at the start and 716 MiB after 24 hours. It then grew to 763 MiB, as the store did from 3.7 to 4.1 GiB, because deletions wait for their compaction. Where that ends was not reached.

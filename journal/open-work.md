@@ -33,7 +33,9 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A prefix claim and the cleanup read a range on the sequencer's thread. A prefetch has only brought it into fjall's cache.
 - A prefix claim passes over the unmerged deletions under its prefix. One that has no prefetch, as in a replay, also passes once over the stored ones.
 - Three followers with stalled merges stop the chain, instead of only its clients' transactions. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
-- Not measured: 500 million records, `million-players`, a day at full scale, and `leasehold-large-state` above 3 million records or on a quiet host.
+- With five voters on one disk, cold starts reach 359 a second, against 700, and cold reads 11,500 per core-second, against 15,000 ([results](large-states.md#results)).
+- `million-players` has no verdict: its final check takes minutes, and its one run was cut off there, after a p99 read of 46 ms or more. `peak-hot`, `trace-struct` and `storm` have not been compared with `cc5a119c` for the store.
+- Not measured: a cluster with 500 million records, the steady-state writes at that size, the day of 100,000 five-minute matches at its full rate, and a day with 50 records per match.
 
 ## Containers
 
@@ -113,7 +115,7 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
-- Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB. The day of 200,000 matches that closes it and bug 304 has run only at a tenth of its rate.
+- Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB.
 
 - The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.
 - The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.

@@ -54,6 +54,6 @@ The process had 140 MiB after one hour, and 188 to 214 MiB from hour 20 on. No b
 | Backup | 42 to 90 MB/s | 64 to 108 MB/s |
 | Restore of all five at once | 59 to 70 MB/s | |
 
-Those blocks took 0.4 to 0.8 s of wall time to execute, and a direct write up to 7 s. A hand-back costs twice as much as a start, nearly all in cache misses in the change sets, and no quota meters it.
+[Later changes](large-states.md) replace these figures. Those blocks took 0.4 to 0.8 s of wall time to execute, and a direct write up to 7 s. A hand-back costs twice as much as a start, nearly all in cache misses in the change sets, and no quota meters it.
 
 An unsorted import of 12 million records took `init` 10 s and 302 MiB.
