@@ -83,11 +83,12 @@ The same sweep then gave four false alarms of P2: an owner's revoke in the block
 
 A recovery of a revoked delegation that its owner resumed in the same block counted as locking its records again, in 1 of 400 runs with cut-off clients. The check now accepts the successor of that resume.
 
-About 4,000 seeds of `3a15f44f` and its successors gave these, which the checks now accept:
+About 8,000 seeds of `3a15f44f` and its successors gave these, which the checks now accept:
 
 | Seed | Alarm | Cause |
 |---|---|---|
 | 2118 | P6, only one executor has failed | The primary's refusals used 6 blocks of the revoke, and an overload the other 9. |
+| 36000248 | P6, a faulty executor removed its partner | The same, with delays of the primary instead of refusals. |
 | 31001662 | The same | Both had corrupt checkpoints. The standby's last refusal was in the block of the revert, where the delegation has no term. |
 | 32000763 | P6, a faulty executor removed its partner | A cut caused the detachment, and corrupt checkpoints the revert. |
 | 32001289 | Recoverable after a final end | Probably the lease of a registration that was in flight when its process died. |

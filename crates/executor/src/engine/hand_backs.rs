@@ -71,17 +71,16 @@ impl Engine {
                 (None, None) => return false,
                 (Some(&group), _) => group,
                 (None, Some(index)) => {
-                    let has_failed =
-                        commits.upload.has_expired(number) || commits.refusals.has_refusal(number);
                     let evidence_height = match uploads.get(&number) {
                         _ if delegations.schedule.is_held(index) => height,
+                        _ if commits.refusals.has_refusal(number) => Height::ZERO,
                         Some(&UploadState::Progressing(id)) => {
                             let block_count = deadline.count_since(height + 2);
                             is_too_slow =
                                 uplink.exceeds_upload_time(id, BLOCK_TIME * block_count as u32);
                             height
                         }
-                        _ if has_failed => Height::ZERO,
+                        _ if commits.upload.has_expired(number) => Height::ZERO,
                         Some(UploadState::Stalled) => Height::ZERO,
                         Some(UploadState::Waiting) => height,
                         None => height.min(*credit_height),

@@ -48,6 +48,19 @@ fn returns_a_revoked_delegation_through_the_standby_after_any_fault_of_the_prima
     }
 }
 
+/// Bug 366. Each attempt takes several blocks, and makes progress until the ledger refuses it.
+#[test]
+fn counts_no_upload_as_progress_after_a_refusal() {
+    let value = create_value(0, 6000);
+    let (mut cluster, assignment) = revoke_match(&value);
+    let primary = &mut cluster.executors[PRIMARY];
+    (primary.credit, primary.link.bytes_per_s) = (400, Some(12_000.0));
+    primary.alter_commit =
+        Some(|commit| commit.checkpoints.iter_mut().for_each(|sent| sent.checksum[0] ^= 1));
+    primary.link.max_connection_bytes = Some(4000);
+    assert_returned(&mut cluster, assignment, &value, "refusals");
+}
+
 /// Each checkpoint needs 1 s of the primary's link.
 #[test]
 fn returns_revoked_delegations_through_the_standby_if_they_are_too_large_only_together() {

@@ -247,17 +247,24 @@ impl Checker {
         if block_count < ttl_blocks && revoke.author == RevokeAuthor::Executor {
             return;
         }
+        let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
+        // An overload can take the blocks that the primary's fault has left.
+        let lacks_credit = executors.into_iter().any(|executor| {
+            let overload_count = count_blocks(overload_heights, executor, revoke_height);
+            overload_count > 0 && overload_count + HANDOVER_BLOCKS > block_count
+        });
         // A detachment after the revoke is judged as one before a lease's expiry.
         let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
         if previous.and_then(|previous| previous.group).is_some_and(|group| {
             group.primary == revoked.assignment.lease && group.standby.is_none()
         }) {
-            return self
-                .failovers
-                .check_partner_removal(info, has_refusal || is_blocked(backlog_heights));
+            if !lacks_credit {
+                self.failovers
+                    .check_partner_removal(info, has_refusal || is_blocked(backlog_heights));
+            }
+            return;
         }
         // P6 needs a fault of each. The standby's must fall into the blocks in which it takes over.
-        let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
         let is_promoted = Some(info.assignment.lease) == group.standby;
         let min_backlog_count = (FAULTY_BACKLOG_BLOCKS * block_count).div_ceil(ttl_blocks);
         let has_link_fault = |executor, height| {
@@ -271,11 +278,6 @@ impl Checker {
         let has_standby_fault = has_link_fault(executors[1], recent_height)
             || held_leases.get(&executors[1]) != Some(&group.standby)
             || (is_promoted && self.refusals.has_refusal_after_term(number, group.term));
-        // An overload can take the blocks that the primary's fault has left.
-        let lacks_credit = executors.into_iter().any(|executor| {
-            let overload_count = count_blocks(overload_heights, executor, revoke_height);
-            overload_count > 0 && overload_count + HANDOVER_BLOCKS > block_count
-        });
         assert!(
             has_primary_fault && (has_standby_fault || lacks_credit),
             "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
