@@ -21,8 +21,9 @@ A [recording](../docs/recordings.md) needs every committed transaction, but the 
 
 ## Checks
 
-The simulator's first 60 seeds found a bug: entries that were unsealed when a standby was copied existed only on the primary, and the standby committed them after a failover. It detects
-`recording-not-flushed-at-copy` at seed 15, `recording-without-output-commit` and `standby-drops-unarchived-entries` at seed 3, and `standby-drops-recorded-input` at seed 4.
+The simulator's first 60 seeds found a bug: entries that were unsealed when a standby was copied existed only on the primary, and the standby committed them after a failover. One seed in 1,000 found another:
+a standby that reverted before its first checkpoint gave its chunks the term 0. Then 1,000 seeds passed this check. At `d2f646e4` it detects `recording-not-flushed-at-copy` at seed 36,
+`recording-without-output-commit` at 60, `standby-drops-unarchived-entries` at 20 and `standby-drops-recorded-input` at 3.
 
 One run had 400 matches at 10 Hz, half with a standby. It killed an archive and deleted its recordings, killed an executor, paused both archives for 12 s, and drained an executor.
 Each archive alone then had the 227,434 committed transactions, and none of the 300 that were rolled back. The median latency of `apply` was 2.3 to 2.8 ms in every phase.
@@ -46,4 +47,4 @@ A match of 18,000 transactions, which is 30 minutes at 10 Hz, was read five time
 | 1 | 0.4 MB | 7 to 16 ms | 0.20 to 0.25 s |
 | 50 | 12 MB | 54 to 65 ms | 0.6 to 0.9 s |
 
-Its latest state took 1 to 5 ms.
+Its latest state took 1 to 5 ms. The reader adds 3.2 kB to the browser bundle with brotli.
