@@ -77,7 +77,8 @@ check_placement() {
     check_status '[.executors[].zone] | sort == ["a", "b", "c"]'
     local pid
     pid=$(<pods/leasehold-ledger-1.pid)
-    grep -qP '^Uid:\t65532\t' "/proc/$pid/status" && grep -qP '^NSpid:.*\t1$' "/proc/$pid/status"
+    grep -qP '^Uid:\t65532\t' "/proc/$pid/status"
+    grep -qP '^NSpid:.*\t1$' "/proc/$pid/status"
     [[ $(awk '$4 ~ /^rw/ && $2 !~ /^\/(dev|proc)/ { print $2 }' "/proc/$pid/mounts") == /var/lib/leasehold ]]
     [[ $(cat "/proc/$pid/root/etc/leasehold/keys/"* | grep -c 'BEGIN PRIVATE KEY') == 1 ]]
 }

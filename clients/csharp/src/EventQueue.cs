@@ -24,10 +24,10 @@ internal sealed class EventQueue
         if (handleEvent is MessageEvent && isFull) return;
         if (handleEvent is UpdateEvent)
         {
-            var wasDropping = isDroppingUpdates;
-            isDroppingUpdates = isFull;
-            if (isDroppingUpdates && wasDropping) return;
-            if (isDroppingUpdates) handleEvent = updatesDropped;
+            bool wasDropping;
+            lock (events) (wasDropping, isDroppingUpdates) = (isDroppingUpdates, isFull);
+            if (isFull && wasDropping) return;
+            if (isFull) handleEvent = updatesDropped;
         }
         // After a gap, a state also retains what the missing updates have changed.
         var byteCount = handleEvent is not UpdateEvent update ? 0 : isLastEventUpdate ? update.State.UnsharedBytes : update.State.CountBytes();
@@ -63,7 +63,12 @@ internal sealed class EventQueue
     {
         HandleEvent handleEvent;
         long byteCount;
-        lock (events) (handleEvent, byteCount) = events.TryDequeue(out var next) ? next : (closed!, 0);
+        lock (events)
+        {
+            (handleEvent, byteCount) = events.TryDequeue(out var next) ? next : (closed!, 0);
+            // Only an unread one stands for further updates.
+            if (handleEvent is UpdatesDroppedEvent) isDroppingUpdates = false;
+        }
         Interlocked.Add(ref unreadBytes, -byteCount);
         if (handleEvent is ClosedEvent last)
         {

@@ -25,10 +25,16 @@ start_chain() {
         run_kubectl wait "pod/$release-ledger-$number" --timeout 10m \
             --for 'jsonpath={.status.containerStatuses[0].state.running.startedAt}' >/dev/null
     done
-    for number in 1 2 3 4 5; do
+    for number in 1 2 3 4; do
         run_kubectl exec "$release-ledger-$number" -- leasehold ledger --start-chain
     done
-    mkdir -p "$deployment/started" && touch "$marker" && sync "$marker" "$deployment/started"
+    # The last permit begins the chain, even if its answer is lost.
+    mkdir -p "$deployment/started"
+    touch "$marker"
+    sync "$marker" "$deployment/started"
+    if ! run_kubectl exec "$release-ledger-5" -- leasehold ledger --start-chain; then
+        echo "if chain $chain_id does not start, delete $marker and repeat this command" >&2 && exit 1
+    fi
     echo "chain $chain_id starts once every voter has loaded its first state"
 }
 
@@ -43,6 +49,7 @@ copy_last_principals() {
         copy=$directory/${pod#pod/}-$running_chain_id.toml
         if ! principals=$(run_kubectl exec "${pod#pod/}" -- leasehold ledger --print-principals); then
             echo "cannot copy the last principals of $pod, so a restore may miss a withdrawal" >&2
+            has_all_copies=false
         elif [ -n "$principals" ]; then
             printf '%s\n' "$principals" >"$copy.new" && sync "$copy.new" && mv "$copy.new" "$copy"
         fi
@@ -51,13 +58,17 @@ copy_last_principals() {
 
 # Needs no ledger, and rolls back what is not committed. The volumes stay.
 kill_release() {
+    has_all_copies=true
     copy_last_principals
+    if ! "$has_all_copies" && [ "$1" != --force ]; then
+        echo "the release still runs: repeat this command, or add --force to do without those copies" >&2 && exit 1
+    fi
     helm uninstall "$release" --namespace "$namespace" --ignore-not-found
     run_kubectl delete pods --selector "$selector" --grace-period 1
 }
 
 case ${1-} in
 start) start_chain ;;
-kill) kill_release ;;
-*) echo "usage: $0 start|kill" >&2 && exit 2 ;;
+kill) kill_release "${2-}" ;;
+*) echo "usage: $0 start|kill [--force]" >&2 && exit 2 ;;
 esac

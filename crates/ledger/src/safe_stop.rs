@@ -18,10 +18,12 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::NodeHandle;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A voter that has decided to stop without having seen this one's `is_stopping` is gone by then.
+/// A node that has decided to stop without having seen this one's `is_stopping` is gone by then.
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(3);
 /// When a whole cluster is deleted, the executors get their signals within this time of the voters.
 const MAX_DRAIN_DELAY: Duration = Duration::from_secs(10);
+/// After this long without a leader, the voters have probably stopped.
+const MAX_ELECTION_DURATION: Duration = Duration::from_secs(10);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct SafeStop {
@@ -57,43 +59,47 @@ impl SafeStop {
             ?stop_timeout,
             "serving until a stop is safe; a second signal stops at once"
         );
-        let wait = async {
-            match self.node.get_config().is_archive() {
-                true => self.wait_for_other_archive().await,
-                false => self.wait_for_other_voters().await,
-            }
-        };
-        if timeout(stop_timeout, wait).await.is_err() {
+        if timeout(stop_timeout, self.poll_members()).await.is_err() {
             tracing::warn!(?stop_timeout, "stop_timeout has passed, and a stop is still not safe");
         }
     }
 
-    /// Without a leader no archive gets changes, and the whole cluster may be stopping.
-    async fn wait_for_other_archive(&self) {
-        while !can_stop_archive(self.position, &self.fetch_statuses().await)
-            && self.node.get_status().leader.is_some()
-        {
+    async fn poll_members(&self) {
+        let start_time = Instant::now();
+        let mut leader_time = start_time;
+        let mut last_stops = vec![None; self.members.len()];
+        loop {
+            let is_announced = start_time.elapsed() >= ANNOUNCEMENT_DURATION;
+            let statuses = self.fetch_statuses().await;
+            for (last_stop, status) in last_stops.iter_mut().zip(&statuses) {
+                *last_stop = status.as_ref().map(|status| status.is_stopping).or(*last_stop);
+            }
+            if self.node.get_status().leader.is_some() {
+                leader_time = Instant::now();
+            }
+            let has_lost_ledger = leader_time.elapsed() >= MAX_ELECTION_DURATION;
+            let is_needed_by_drain = || !has_lost_ledger && self.is_drain_pending(start_time);
+            let is_safe = match (self.node.get_config().is_archive(), statuses.len()) {
+                (true, 1) => !is_needed_by_drain(),
+                // The last archive stays for as long as blocks can follow.
+                (true, _) => has_lost_ledger || can_stop_archive(self.position, &statuses),
+                (false, _) => match decide_voter_stop(self.position, &statuses, &last_stops) {
+                    StopDecision::Wait => false,
+                    StopDecision::Stop => true,
+                    StopDecision::StopLedger => !is_needed_by_drain(),
+                },
+            };
+            if is_announced && is_safe {
+                return;
+            }
             sleep(BLOCK_TIME).await;
         }
     }
 
-    async fn wait_for_other_voters(&self) {
-        let start_time = Instant::now();
-        sleep(ANNOUNCEMENT_DURATION).await;
-        loop {
-            match decide_voter_stop(self.position, &self.fetch_statuses().await) {
-                StopDecision::Stop => return,
-                StopDecision::StopLedger if !self.is_drain_pending(start_time) => return,
-                _ => sleep(BLOCK_TIME).await,
-            }
-        }
-    }
-
-    /// An executor needs the ledger to commit its delegations and to hand them back.
+    /// An executor needs the ledger to commit its delegations, and an archive for its recordings.
     fn is_drain_pending(&self, start_time: Instant) -> bool {
         let may_start = start_time.elapsed() < MAX_DRAIN_DELAY;
-        let state = self.node.get_state().filter(|_| self.node.get_status().leader.is_some());
-        state.is_some_and(|state| {
+        self.node.get_state().is_some_and(|state| {
             (state.iterate_leases())
                 .any(|lease| lease.info.is_draining || may_start && lease.info.delegation_count > 0)
         })

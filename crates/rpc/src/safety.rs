@@ -34,13 +34,26 @@ pub fn can_stop_voter(index: usize, statuses: &[Option<NodeStatus>]) -> bool {
 }
 
 /// Whether its consumers can continue on another archive. A single archive has no safer time.
+/// Of several that have been told to stop, the one with the lowest index goes first.
 pub fn can_stop_archive(index: usize, archives: &[Option<NodeStatus>]) -> bool {
     let get_served_height = |index: usize| {
         archives[index].as_ref()?.archive.filter(|archive| archive.is_serving)?.height
     };
     let Some(height) = get_served_height(index).filter(|_| archives.len() > 1) else { return true };
-    let others = (0..archives.len()).filter(|&other| other != index);
-    others.filter_map(get_served_height).any(|other| other + MAX_LAG_BLOCKS >= height)
+    let others = (0..archives.len()).filter(|&other| {
+        other > index
+            || other < index && archives[other].as_ref().is_some_and(|status| !status.is_stopping)
+    });
+    let has_recordings = |&other: &usize| {
+        archives[other]
+            .as_ref()
+            .and_then(|status| status.archive)
+            .is_some_and(|archive| !archive.lacks_recordings)
+    };
+    others
+        .filter(has_recordings)
+        .filter_map(get_served_height)
+        .any(|other| other + MAX_LAG_BLOCKS >= height)
 }
 
 /// What a voter that has been told to stop should do.
@@ -53,15 +66,24 @@ pub enum StopDecision {
 }
 
 /// `voters[index]` is the voter's own status. Of several that have been told to stop, the one with
-/// the lowest index goes first.
-pub fn decide_voter_stop(index: usize, voters: &[Option<NodeStatus>]) -> StopDecision {
+/// the lowest index goes first. `last_stops` has each voter's `is_stopping` as of its last answer.
+pub fn decide_voter_stop(
+    index: usize,
+    voters: &[Option<NodeStatus>],
+    last_stops: &[Option<bool>],
+) -> StopDecision {
     let is_serving = |status: &&NodeStatus| status.role != NodeRole::Recovering;
     let Some(own_status) = voters[index].as_ref().filter(is_serving) else {
         return StopDecision::Stop;
     };
     let serving = || voters.iter().flatten().filter(is_serving);
+    // Silence alone may be a partition, after which the others need this voter.
+    let last_stops = || last_stops.iter().flatten();
+    let have_others_stopped =
+        last_stops().count() > 1 && last_stops().all(|&is_stopping| is_stopping);
     if serving().all(|status| status.is_stopping)
-        && (serving().count() > VOTER_COUNT / 2 || own_status.leader.is_none())
+        && (serving().count() > VOTER_COUNT / 2
+            || own_status.leader.is_none() && have_others_stopped)
     {
         return StopDecision::StopLedger;
     }
@@ -130,8 +152,15 @@ mod tests {
         assert!(!can_stop_beside(create_archive(true, 9 - MAX_LAG_BLOCKS)));
         assert!(!can_stop_beside(create_archive(false, 10)));
         assert!(!can_stop_beside(None));
+        let mut copying = create_archive(true, 10).unwrap();
+        copying.archive.as_mut().unwrap().lacks_recordings = true;
+        assert!(!can_stop_beside(Some(copying)));
         assert!(can_stop_archive(0, &[create_archive(false, 10), None]));
         assert!(can_stop_archive(0, &[create_archive(true, 10)]));
+        let stopping =
+            create_archive(true, 10).map(|status| NodeStatus { is_stopping: true, ..status });
+        let archives = [stopping.clone(), stopping];
+        assert_eq!([0, 1].map(|index| can_stop_archive(index, &archives)), [true, false]);
     }
 
     #[test]
@@ -141,6 +170,19 @@ mod tests {
         assert_eq!(list_safety("ccccc"), [true; 5]);
         assert_eq!(list_safety("ccclc"), [false, false, false, true, false]);
         assert_eq!(list_safety("cccll"), [false; 5]);
+    }
+
+    fn decide_stop(index: usize, states: &str, last_states: &str) -> StopDecision {
+        let last_stops =
+            create_voters(last_states).into_iter().map(|status| Some(status?.is_stopping));
+        decide_voter_stop(index, &create_voters(states), &Vec::from_iter(last_stops))
+    }
+
+    #[test]
+    fn stops_an_isolated_voter_only_if_it_has_seen_the_others_stop() {
+        let decisions =
+            ["CC--W", "cc--W", "cC--W", "----W"].map(|last| decide_stop(4, "----W", last));
+        assert_eq!(decisions, [StopLedger, Wait, Wait, Wait]);
     }
 
     #[test]
@@ -164,8 +206,7 @@ mod tests {
         ];
         for (states, expected) in cases {
             let stopping = states.char_indices().filter(|(_, state)| state.is_uppercase());
-            let decisions =
-                stopping.map(|(index, _)| decide_voter_stop(index, &create_voters(states)));
+            let decisions = stopping.map(|(index, _)| decide_stop(index, states, states));
             assert_eq!(Vec::from_iter(decisions), expected, "{states}");
         }
     }

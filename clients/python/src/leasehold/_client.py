@@ -11,6 +11,7 @@ from ._delegation import Delegation
 from ._driver import CLIENT_TARGET, Driver
 from ._errors import LeaseholdError, OutcomeUnknownError, create_invalid_error
 from ._handle_state import HandleState
+from ._history import History
 from ._options import DelegateOptions, HandleOptions, convert_options
 from ._recording import FrameDecoder, RecordingFrame
 from ._records import Records
@@ -130,16 +131,12 @@ class Client:
         arguments = {"prefix": prefix, "after_height": after_height}
         return Stream(self._driver, "follow_changes", arguments, results.read_change_batch)
 
-    async def read_history(
-        self, key: str, *, after_height: int | None = None
-    ) -> AsyncIterator[Change]:
+    def read_history(self, key: str, *, after_height: int | None = None) -> AsyncIterator[Change]:
         """Yields the changes of `key` after `after_height`, or all that are retained, oldest first."""
-        while True:
-            page = await self._call_method("read_history", key=key, after_height=after_height)
-            for change in results.read_changes(page):
-                yield change
-            if (after_height := page["next_after"]) is None:
-                return
+        return History(
+            lambda height: self._call_method("read_history", key=key, after_height=height),
+            after_height,
+        )
 
     def read_recording(
         self,
@@ -228,6 +225,7 @@ class Client:
 
     async def __aexit__(self, *exception: object) -> None:
         self.close()
+        self._driver.finish_closing()
 
     async def _call_method(self, method: str, **arguments: object) -> Any:
         return await self._driver.call(CLIENT_TARGET, method, **arguments)

@@ -39,6 +39,7 @@ class Driver:
         self.listeners: dict[int, EventListener] = {}
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._close_reason: LeaseholdError | None = None
+        self._is_stopped = False
         self._client = native.create_client(create_value(options))
         if not self._client:
             raise _read_last_error()
@@ -100,11 +101,22 @@ class Driver:
             self.loop.call_soon_threadsafe(callback, *arguments)
 
     def close(self, reason: LeaseholdError) -> None:
+        """A signal handler or a finalizer may call it while another method uses the native client."""
         # After the loop has closed, the thread frees the client.
         if self._is_closed():
             return
         self._check_thread()
         self._close_reason = reason
+        if self.loop.is_running():
+            self.schedule_callback(self.finish_closing)
+        else:
+            self.finish_closing()
+
+    def finish_closing(self) -> None:
+        """Frees the native client after `close`. The caller has interrupted no other method."""
+        if (reason := self._close_reason) is None or self._is_stopped:
+            return
+        self._is_stopped = True
         # The refusal of this call wakes the thread.
         native.start_call(self._client, CLIENT_TARGET, b"", None)
         self._dispatched.release()
@@ -132,14 +144,14 @@ class Driver:
             raise RuntimeError(_OTHER_LOOP_MESSAGE)
 
     def _wait_for_events(self) -> None:
-        while not self._is_closed():
+        while not (self._is_stopped or self.loop.is_closed()):
             if event := native.wait_for_event(self._client, 1000 * _LOOP_CHECK_INTERVAL_S):
                 self.schedule_callback(self._dispatch_events, event)
                 # The event is valid until this thread receives another.
                 while not self._dispatched.acquire(timeout=_LOOP_CHECK_INTERVAL_S):
                     if self.loop.is_closed():
                         break
-        if self._close_reason is None:
+        if not self._is_stopped:
             native.free_client(self._client)
 
     def _dispatch_events(self, event: Any) -> None:
@@ -154,6 +166,7 @@ class Driver:
         except BaseException as error:
             # Continuing without the event would leave a call pending or a state wrong.
             self.close(create_invalid_error(f"the client was interrupted by {error!r}"))
+            self.finish_closing()
             raise
         self._dispatched.release()
 

@@ -144,6 +144,9 @@ class EventQueue(AsyncIterator[Event]):
             return None
         event, byte_count = self._events.popleft()
         self._unread_bytes -= byte_count
+        if isinstance(event, UpdatesDroppedEvent):
+            # Only an unread one stands for further updates.
+            self._is_dropping_updates = False
         return event
 
     async def __anext__(self) -> Event:

@@ -5,6 +5,7 @@
 //! nobody holds is also withheld under a private prefix, or it would show which keys are held.
 
 mod abandoned;
+mod temporary;
 mod withholding;
 
 use leasehold_protocol::{
@@ -309,9 +310,11 @@ impl State {
         viewer: Viewer<'_>,
     ) -> CommittedState {
         let table = &checkpoint.keys;
-        let hides_taken_key = |key| self.hides_taken_key(row, key, viewer);
+        let hides_ended_key = |key| {
+            self.hides_taken_key(row, key, viewer) || self.hides_temporary_key(row, key, viewer)
+        };
         if !row.has_private_keys()
-            || !(self.is_restricted(row, viewer) || table.get_keys().iter().any(hides_taken_key))
+            || !(self.is_restricted(row, viewer) || table.get_keys().iter().any(hides_ended_key))
         {
             return checkpoint;
         }
@@ -319,7 +322,7 @@ impl State {
             matches!(viewer, Viewer::Holder { origin, .. } if origin == row.assignment.origin);
         let is_hidden = |index| {
             let key = table.get_keys().get_key(index);
-            self.hides_held_key(row, key, viewer) || hides_taken_key(key)
+            self.hides_held_key(row, key, viewer) || hides_ended_key(key)
         };
         let is_omitted = |&index: &RecordIndex| {
             is_hidden(index)
@@ -357,6 +360,7 @@ impl State {
                 let may_be_secret =
                     self.maps.private.covers_key(key) || !info.private_prefixes.has_prefix_of(key);
                 self.hides_held_key(row, key, viewer)
+                    || self.hides_temporary_key(row, key, viewer)
                     || (may_be_secret && self.hides_taken_key(row, key, viewer))
             };
             let visible = keys.iter().filter(|key| !is_hidden(key));
@@ -375,7 +379,7 @@ impl State {
         let is_private = |request: &leasehold_protocol::Delegate| {
             !request.private_prefixes.is_empty() || request.public.is_some()
         };
-        if body.get_delegates().iter().any(is_private) {
+        if body.get_delegates().iter().any(is_private) || self.hides_final_commit(body, viewer) {
             return true;
         }
         if !self.has_private_records() {

@@ -7,7 +7,6 @@ use leasehold_api::{
 use leasehold_ledger_core::TransactionRecord;
 use leasehold_protocol::{
     self as protocol, Answer, Error, Footprint, Height, PublicKey, SignedTransaction,
-    TransactionKind,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -45,9 +44,8 @@ pub(super) async fn get_block(
     let (viewer, state) = (view.state.find_viewer(token.as_deref()), record.effects.get_state());
     let is_private = |transaction: &TransactionRecord| {
         // One that does not decode is of an earlier version, which had no private records.
-        (state.has_private_records() || transaction.kind == TransactionKind::Delegate)
-            && SignedTransaction::decode(transaction.encoding.clone())
-                .is_ok_and(|signed| state.hides_transaction(&signed.transaction.body, viewer))
+        SignedTransaction::decode(transaction.encoding.clone())
+            .is_ok_and(|signed| state.hides_transaction(&signed.transaction.body, viewer))
     };
     let transactions = record.iterate_charged().map(|transaction| {
         let private = transaction.0.iter().any(is_private);
@@ -190,6 +188,8 @@ pub(super) async fn check_currency(server: Shared) -> ApiResult<&'static str> {
         return Err(Error::Unavailable("this voter has not synced the log".to_owned()).into());
     } else if status.agreement != protocol::Agreement::Agreed {
         return Err(Error::Unavailable("no three voters have this state".to_owned()).into());
+    } else if status.archive.is_some_and(|archive| archive.lacks_recordings) {
+        return Err(Error::Unavailable("this archive is copying recordings".to_owned()).into());
     }
     Ok("current\n")
 }

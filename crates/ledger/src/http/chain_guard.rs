@@ -3,14 +3,25 @@
 //! The binary protocol has the chain ID in its handshake. An HTTP client has no handshake, and the
 //! heights and cursors of two unrelated chains look alike.
 
+use axum::extract::{Request, State};
 use axum::http::Uri;
 use leasehold_protocol::{ChainId, Error};
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::{ObjectBuilder, Required, Type};
 
-use super::server::Server;
+use super::error::ApiResult;
+use super::server::{Server, Shared};
 
 const PARAMETER_NAME: &str = "chain_id";
+
+/// A layer of the routes, so that a wrong path or method is reported first.
+pub(super) async fn check_request(
+    State(server): Shared,
+    mut request: Request,
+) -> ApiResult<Request> {
+    check_chain_id(&server, request.uri_mut())?;
+    Ok(request)
+}
 
 /// Removes the parameter from the request, since handlers refuse those that they do not know.
 pub(super) fn check_chain_id(server: &Server, uri: &mut Uri) -> Result<(), Error> {

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use axum::extract::OriginalUri;
 use axum::http::header::{CONTENT_TYPE, HeaderName};
 use axum::http::{Method, StatusCode};
-use axum::middleware::from_fn;
+use axum::middleware::{from_fn, map_request_with_state};
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
@@ -131,6 +131,7 @@ fn create_router(server: Arc<Server>) -> Router {
     let specification = Bytes::from(specification::encode_specification(specification));
     api.merge(dashboard::create_router())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))
+        .layer(map_request_with_state(server.clone(), chain_guard::check_request))
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
         .with_state(server)

@@ -68,8 +68,8 @@ impl Service {
         let _permit = meter.finish_input();
         let body = body?;
         proxied.map(|connection| connection.assign_client(&head.headers)).transpose()?;
-        check_chain_id(&self.server, &mut head.uri)?;
         if head.method == Method::GET && head.uri.path() == RECORDS_PATH {
+            check_chain_id(&self.server, &mut head.uri)?;
             return get_records(Caller::new(&self.server, &head.headers), head.uri).await;
         }
         head.extensions.insert(meter.clone());

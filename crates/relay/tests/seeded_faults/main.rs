@@ -107,7 +107,7 @@ fn delayed_spectators_beside_live_ones_see_nothing_early_and_no_rollback() {
 }
 
 fn run_seeds(has_delays: bool) {
-    let seed_count = std::env::var("SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    let seed_count = std::env::var("SEED_COUNT").map_or(400, |text| text.parse().unwrap());
     let mut totals = [0; 3];
     for seed in 0..seed_count {
         println!("seed {seed}");
