@@ -29,7 +29,7 @@ use std::sync::Arc;
 use axum::extract::OriginalUri;
 use axum::http::header::{CONTENT_TYPE, HeaderName};
 use axum::http::{Method, StatusCode};
-use axum::middleware::{from_fn, map_request_with_state};
+use axum::middleware::map_request_with_state;
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
@@ -91,8 +91,6 @@ fn create_router(server: Arc<Server>) -> Router {
         .routes(routes!(streams::watch_delegation))
         .routes(routes!(streams::watch_outcomes))
         .routes(routes!(changes::watch_changes))
-        // A layer applies to the routes before it.
-        .layer(from_fn(streams::keep_reconnecting))
         .routes(routes!(records::get_records))
         .routes(routes!(records::read_records))
         .routes(routes!(records::list_records))

@@ -23,6 +23,7 @@ use super::error::ApiResult;
 use super::input::{InputMeter, receive_body};
 use super::records::{RECORDS_PATH, get_records};
 use super::server::Server;
+use super::streams::{is_event_source, keep_reconnecting};
 
 pub(super) struct Service {
     server: Arc<Server>,
@@ -47,8 +48,10 @@ impl Service {
         proxied: Option<&ProxiedConnection>,
         request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
+        let is_stream = is_event_source(&request);
         let route = |request| async move {
-            Ok::<_, Infallible>(self.route_request(meter, proxied, request).await.into_response())
+            let response = self.route_request(meter, proxied, request).await.into_response();
+            Ok::<_, Infallible>(if is_stream { keep_reconnecting(response) } else { response })
         };
         let mut response = self.cors.layer(service_fn(route)).oneshot(request).await?;
         // Keeps a browser from treating a response that quotes a key as HTML.
@@ -64,10 +67,13 @@ impl Service {
         request: Request<Incoming>,
     ) -> ApiResult {
         let (mut head, body) = request.into_parts();
-        let body = receive_body(body).await;
+        // Before the body, which a client can withhold to occupy the connection.
+        let body = match proxied.map(|connection| connection.assign_client(&head.headers)) {
+            Some(Err(error)) => Err(error),
+            _ => receive_body(body).await,
+        };
         let _permit = meter.finish_input();
         let body = body?;
-        proxied.map(|connection| connection.assign_client(&head.headers)).transpose()?;
         if head.method == Method::GET && head.uri.path() == RECORDS_PATH {
             check_chain_id(&self.server, &mut head.uri)?;
             return get_records(Caller::new(&self.server, &head.headers), head.uri).await;

@@ -12,7 +12,6 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::stream::{self, Stream};
@@ -236,19 +235,22 @@ pub(super) async fn respond_with_events(
     Ok((STREAM_HEADERS, Body::from_stream(chunks)).into_response())
 }
 
+pub(super) fn is_event_source<B>(request: &Request<B>) -> bool {
+    let headers = request.headers();
+    request.uri().path().ends_with("/watch")
+        && (headers.contains_key(LAST_EVENT_ID)
+            || headers.get(ACCEPT).is_some_and(|value| value == EVENT_STREAM_TYPE))
+}
+
 /// An `EventSource` reconnects after a stream has ended, but never after a status other than 200.
 /// So it gets a temporary refusal as a stream with one `error` event.
-pub(super) async fn keep_reconnecting(request: Request, next: Next) -> Response {
-    let headers = request.headers();
-    let is_event_source = headers.contains_key(LAST_EVENT_ID)
-        || headers.get(ACCEPT).is_some_and(|value| value == EVENT_STREAM_TYPE);
-    let mut response = next.run(request).await;
+pub(super) fn keep_reconnecting(mut response: Response) -> Response {
     let is_temporary = matches!(
         response.status(),
         StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS
     );
     match response.extensions_mut().remove::<ErrorDetail>() {
-        Some(error) if is_event_source && is_temporary => {
+        Some(error) if is_temporary => {
             let mut event = format!("retry: {}\n", rand::random_range(RECONNECT_MS)).into_bytes();
             append_event(&mut event, "error", None, &ErrorResponse { error });
             (STREAM_HEADERS, event).into_response()
