@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::archive::ArchiveHandle;
 use crate::connection::AnonymousLimits;
+use crate::forwarded_listings::ListingPeers;
 use crate::metrics::Metrics;
 use crate::runtimes::Runtimes;
 use crate::session_driver::SessionDriver;
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub config: LedgerConfig,
     pub replication: Replication,
     pub archive: Option<ArchiveHandle>,
+    pub listing_peers: Arc<ListingPeers>,
     pub view: watch::Sender<Arc<View>>,
     pub commands: crossbeam_channel::Sender<Command>,
     /// Has the sessions that have sent a command. A session bounds its pending requests, and so

@@ -9,6 +9,7 @@ mod archive;
 mod connection;
 mod disposal;
 mod first_state;
+mod forwarded_listings;
 mod genesis_cache;
 mod handle;
 mod http;

@@ -19,6 +19,7 @@ use crate::NodeHandle;
 use crate::active_version::{check_active_version, record_active_version};
 use crate::archive::{ArchiveHandle, configure_log_retention, retain_unarchived_log};
 use crate::connection::{AnonymousLimits, accept_clients};
+use crate::forwarded_listings::ListingPeers;
 use crate::handle::Shared;
 use crate::http::start_http_server;
 use crate::last_principals::record_principals;
@@ -167,6 +168,7 @@ pub fn run_ledger(
     let archive = ArchiveHandle::start(&config, genesis.chain_id, &mut registry, report_failure)?;
     let node = NodeHandle(Arc::new(Shared {
         archive,
+        listing_peers: ListingPeers::new(&config, genesis.chain_id)?,
         config,
         replication,
         view,

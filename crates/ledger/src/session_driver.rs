@@ -1,8 +1,10 @@
 //! Connects one `Session` to the sequencer, to ReadIndex and to the published views.
 
+use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 use futures_util::{FutureExt, StreamExt};
@@ -11,11 +13,12 @@ use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Error, Query, Time};
+use leasehold_protocol::{Consistency, Error, Query, Time};
 use tokio::sync::{mpsc, watch};
 
 use crate::NodeHandle;
 use crate::archive::HistoryQueries;
+use crate::forwarded_listings::{ForwardedListings, PageRequest};
 
 pub(crate) struct SessionDriver {
     pub node: NodeHandle,
@@ -30,6 +33,10 @@ pub(crate) struct SessionDriver {
     read_indexes: FuturesOrdered<BoxFuture<'static, (ReadBatchId, Option<LogIndex>)>>,
     /// Created with the first of them.
     history_queries: Option<HistoryQueries>,
+    /// Created with the first query that continues a listing.
+    listings: Option<ForwardedListings>,
+    /// The token of the last request, if that was `Authenticate`.
+    next_token: Option<Bytes>,
 }
 
 impl SessionDriver {
@@ -46,6 +53,8 @@ impl SessionDriver {
             responses: None,
             read_indexes: FuturesOrdered::new(),
             history_queries: None,
+            listings: None,
+            next_token: None,
         }
     }
 
@@ -54,6 +63,7 @@ impl SessionDriver {
     }
 
     pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
+        self.record_listing(&request, byte_count);
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
         if let LedgerRequest::Query {
             id,
@@ -73,13 +83,33 @@ impl SessionDriver {
         self.send_commands();
     }
 
+    /// Copies a query that continues a listing, with its token, in case this node lacks the state.
+    fn record_listing(&mut self, request: &LedgerRequest, byte_count: usize) {
+        let token = self.next_token.take();
+        match request {
+            LedgerRequest::Authenticate(token) => self.next_token = Some(token.clone()),
+            LedgerRequest::Query { id, consistency: Consistency::AtHeight(height), query } => {
+                let byte_count = byte_count + token.as_ref().map_or(0, Bytes::len);
+                let page = PageRequest { height: *height, query: query.clone(), token, byte_count };
+                let create_listings = || ForwardedListings::new(self.node.0.listing_peers.clone());
+                self.listings.get_or_insert_with(create_listings).add_request(*id, page);
+            }
+            _ => {}
+        }
+    }
+
     pub fn poll_response(&mut self, now: Time) -> Option<LedgerResponse> {
         if let Some(response) = self.responses.as_mut().and_then(|channel| channel.try_recv().ok())
         {
             self.session.handle_response(response);
         }
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
-        let mut response = (self.session.poll_response(now, view))
+        let mut response = iter::from_fn(|| self.session.poll_response(now, view))
+            .find_map(|response| match &mut self.listings {
+                Some(listings) => listings.filter_response(response),
+                None => Some(response),
+            })
+            .or_else(|| self.listings.as_mut()?.receive_response().now_or_never()?)
             .or_else(|| self.history_queries.as_mut()?.receive_response().now_or_never()?)?;
         if !view.is_recovered
             && let LedgerResponse::Refused { error: error @ Error::Unavailable(_), .. } =
@@ -123,10 +153,12 @@ impl SessionDriver {
         let timeout = self.session.get_deadline().map(|deadline| deadline - read_clock());
         let response = async { self.responses.as_mut()?.recv().await };
         let page = async { self.history_queries.as_mut()?.receive_response().await };
+        let listing = async { self.listings.as_mut()?.receive_response().await };
         tokio::select! {
             biased;
             Some(response) = response => self.session.handle_response(response),
             Some(response) = page => self.session.handle_response(response),
+            Some(response) = listing => self.session.handle_response(response),
             Some((batch, index)) = self.read_indexes.next() => {
                 self.session.handle_read_index(batch, index);
             }

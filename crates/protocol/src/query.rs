@@ -19,7 +19,7 @@ pub enum Consistency {
     /// a long poll, and a later one is `Error::BeyondEnd`.
     MinHeight(Height),
     /// Continues a `Query::ListRecords` or `ListDelegations` on the state of its first page, which
-    /// had this height. A node that no longer has that state answers `Error::Gap`.
+    /// had this height. The answer is `Error::Gap` if no reachable node has that state.
     AtHeight(Height),
 }
 

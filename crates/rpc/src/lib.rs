@@ -41,8 +41,13 @@ impl NodeConnection {
 
     /// A refusal is an error that downcasts to `leasehold_protocol::Error`.
     pub async fn send_request(&mut self, request: &LedgerRequest) -> Result<LedgerResponse> {
-        write_frame(&mut self.writer, &encode_value(request)).await?;
+        self.write_request(request).await?;
         self.receive_response().await
+    }
+
+    /// Does not wait for a response.
+    pub async fn write_request(&mut self, request: &LedgerRequest) -> Result<()> {
+        Ok(write_frame(&mut self.writer, &encode_value(request)).await?)
     }
 
     pub async fn receive_response(&mut self) -> Result<LedgerResponse> {

@@ -22,8 +22,8 @@ export const formatNginxConfig = (directives) =>
     ${directives}
   }`;
 
-/** `locations` are the directives of the one server. The upstream `voters` has all five voters. Returns the process. */
-export async function startNginx(cluster, locations) {
+/** `locations` are the directives of the one server. `upstreams` add to `voters`, which has all five. Returns the process. */
+export async function startNginx(cluster, locations, upstreams = "") {
   const program = process.env.NGINX ?? "nginx";
   if (spawnSync(program, ["-v"]).status !== 0)
     throw new Error(`cannot run ${program}: install nginx, or set NGINX`);
@@ -32,7 +32,7 @@ export async function startNginx(cluster, locations) {
   fs.writeFileSync(
     `${directory}/nginx.conf`,
     formatNginxConfig(`map $http_upgrade $connection_upgrade { default upgrade; "" close; }
-      upstream voters { ${cluster.voters.map((voter) => `server ${new URL(voter.http).host};`).join(" ")} }
+      upstream voters { ${cluster.voters.map((voter) => `server ${new URL(voter.http).host};`).join(" ")} } ${upstreams}
       server { listen ${new URL(PROXY_URL).host}; location = /proxy-health { return 200; } ${locations} }`),
   );
   const child = cluster.spawnProcess(

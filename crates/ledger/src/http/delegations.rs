@@ -23,7 +23,7 @@ pub(super) struct OwnerParameters {
     #[param(minimum = 1, maximum = 1000, default = 100)]
     limit: Option<u32>,
     /// The `height` of the first page. Without it, a match that moves between two pages appears
-    /// twice. Fails with `gap` if this node no longer has that state.
+    /// twice. Fails with `gap` if no reachable node has that state.
     height: Option<u64>,
     /// Reads this node's own state, at this height or later. The default is a linearizable read.
     min_height: Option<u64>,
