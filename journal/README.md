@@ -31,6 +31,7 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Consensus and the restart rules](restart-rules.md)
 - [Reads while blocks execute](read-latency.md)
 - [The cost of an HTTP read](http-reads.md)
+- [A lease under sudden delays](path-delays.md)
 - [Starting 100,000 matches](start-rate.md)
 - [Limiting the ledger's state](state-limits.md)
 - [Limits on memory and on disk](memory-and-disk-limits.md)

@@ -19,7 +19,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 ## Upgrades
 
-- No upgrade has run under the load of `failover`, so its pauses and lag are unmeasured. The installed client of the tests is the Rust SDK.
+- `scenarios/upgrade.toml` is unmeasured at full size. With 2,000 matches and one binary, it lost no tick and paused for at most 0.27 s. The installed client of the tests is the Rust SDK.
 - A server does not keep a connection's negotiated version, since there is only one. `tests/upgrade/add_next_version.py` shows how the next release does.
 - The replay fixture of 0.1.0 detects the loss of 42 of its 59 rules. Among the others are `bundles_commits`, `queues_final_credits`, `meters_rewritten_pages` and `limits_copied_pages`.
 
@@ -75,6 +75,8 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Leads
 
+- `trusted_proxies` calls `"10.0.0.5"` an invalid address instead of asking for a prefix length, and accepts `0.0.0.0/0`. The generated nginx configuration listens on IPv4 only. The chart renders `max_history_bytes: 1e19` as a negative number.
+- Bug 350's fix in C# has no test. The forwarding of listings (bug 354) is untested over TLS and at its limits.
 - HTTP watches that are over two blocks behind each encode their own event, so 400 unread ones can exhaust the budget of events. `watches_that_are_not_read_cost_no_other_client_a_response` failed that way once, at a load average of 130.
 - A modified client can name an old position and get up to 16 kB of updates from before its slot's reset. Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
@@ -99,8 +101,9 @@ Read or seen once, without a case.
 - The browser bundle exceeds 200 kB (bug 136), and one test keeps it under 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 
 - `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
-- An update costs 50 µs in TypeScript, against 40, and is not measured in C#.
-- An update costs 50 µs in TypeScript, against 40. The arena has no "Watch": a live observer sees every army, so it needs a delayed token.
+- An update costs 52 to 65 µs in TypeScript, against 40.
+- A watcher of one of many matches costs 2.4 times a bare `send`, against 2. An HTTP listing costs 39 times a bare response ([reads](http-reads.md)).
+- One core of a relay serves 1.95 times the audience of NATS and of Colyseus, within a search resolution of 12%.
 - A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
 - `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.03 to 1.38 s ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
