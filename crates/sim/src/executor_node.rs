@@ -203,6 +203,7 @@ impl ExecutorNode {
         let status = self.engine.get_status(now);
         context.recorded_leases.extend(status.lease.map(|lease| (self.process, lease)));
         context.checker.record_feed_height(self.process, status.height);
+        context.checker.record_feed_time(self.process, status.height, context.now);
         context.checker.check_self_fence(&status);
         let applied_count = status.counters.applied_transactions;
         if std::mem::replace(&mut self.applied_count, applied_count) < applied_count {

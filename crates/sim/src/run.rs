@@ -175,12 +175,10 @@ impl Run {
         }
     }
 
-    fn is_ledger_available(&self) -> bool {
+    /// Whether three of the ready voters for which `is_counted` holds are connected.
+    fn has_connected_quorum(&self, is_counted: impl Fn(usize) -> bool) -> bool {
         let network = &self.world.context.network;
-        // A follower that receives no large packet can store no large block.
-        let is_ready = |&voter: &usize| {
-            self.world.is_voter_ready(voter) && !network.packet_filter.affects_appends(voter)
-        };
+        let is_ready = |&voter: &usize| self.world.is_voter_ready(voter) && is_counted(voter);
         let ready: Vec<_> = VOTERS.filter(is_ready).collect();
         let are_connected = |a: usize, b: usize| network.are_connected(ready[a], ready[b]);
         (0..ready.len()).any(|a| {
@@ -215,7 +213,7 @@ impl Run {
     }
 
     fn check_deadlines(&mut self) {
-        let (is_available, context) = (self.is_ledger_available(), &self.world.context);
+        let (is_available, context) = (self.has_connected_quorum(|_| true), &self.world.context);
         let elapsed = context.now - std::mem::replace(&mut self.sample_time, context.now);
         let was_available = std::mem::replace(&mut self.was_available, is_available);
         let height = context.checker.get_height();
@@ -233,7 +231,12 @@ impl Run {
         });
         let is_healthy = is_available && self.block_age < MAX_HEALTHY_BLOCK_AGE;
         self.world.check_presence(is_healthy && !self.faults.is_ledger_degraded());
-        let is_stalled = is_available && !has_advanced && !self.faults.is_ledger_degraded();
+        // A follower that receives no large packet can store no large block.
+        let (leader, network) = (self.world.find_current_leader(), &self.world.context.network);
+        let can_commit = self.has_connected_quorum(|voter| {
+            leader == Some(voter) || !network.packet_filter.affects_appends(voter)
+        });
+        let is_stalled = can_commit && !has_advanced && !self.faults.is_ledger_degraded();
         self.stall = if is_stalled { self.stall + elapsed } else { Duration::ZERO };
         assert!(self.stall < MAX_STALL, "liveness: a connected quorum commits no block");
     }

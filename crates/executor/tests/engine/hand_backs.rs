@@ -61,6 +61,18 @@ fn counts_no_upload_as_progress_after_a_refusal() {
     assert_returned(&mut cluster, assignment, &value, "refusals");
 }
 
+/// The expected failure of bug 371, as in seed 2118 of the simulator on `3a15f44f`.
+#[test]
+#[should_panic(expected = "bug 371")]
+fn returns_a_revoked_delegation_after_refusals_of_its_primary_and_an_overload() {
+    let (mut cluster, assignment) = revoke_match(b"applied");
+    cluster.executors[STANDBY].credit = 0;
+    cluster.run_blocks(9);
+    (cluster.executors[PRIMARY].credit, cluster.executors[STANDBY].credit) = (400, 400);
+    cluster.executors[PRIMARY].commit_refusal = Some(Error::Invalid("base".to_owned()));
+    assert_returned(&mut cluster, assignment, b"applied", "bug 371");
+}
+
 /// Each checkpoint needs 1 s of the primary's link.
 #[test]
 fn returns_revoked_delegations_through_the_standby_if_they_are_too_large_only_together() {

@@ -130,6 +130,19 @@ fn request_of_a_principal_closes_the_recovery_before_and_after_its_offer() {
     }
 }
 
+/// The expected failure of bug 372. The process dies before it learns of its second lease.
+#[test]
+#[should_panic(expected = "bug 372")]
+fn restart_during_a_registration_closes_the_recovery() {
+    let mut game = Match::revert(create_request());
+    let (unknown_lease, _) = game.register_holder();
+    let Body::Register(registration) = create_register("first", 100_000) else { unreachable!() };
+    let registration = Registration { predecessor: Some(game.first.lease), ..registration };
+    game.ledger.submit(EXECUTOR, Body::Register(registration)).unwrap();
+    game.ledger.expire_lease(unknown_lease);
+    assert_ne!(game.get_continuation(), Continuation::Recoverable, "bug 372");
+}
+
 #[test]
 fn write_earlier_in_the_block_of_the_checkpoint_is_kept() {
     let mut game = Match::revert(create_request());

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use leasehold_executor::engine::EngineStatus;
 use leasehold_ledger_state::State;
-use leasehold_protocol::limits::{BLOCK_TIME, LEADER_GRACE_BLOCKS};
+use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
+use leasehold_protocol::revoke_budget::RECENT_BLOCK_COUNT;
 use leasehold_protocol::{
     Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason, Expiry,
     Height, LeaseId, Query, Time,
@@ -43,6 +44,12 @@ pub(super) fn count_timed_expiries(
     }
 }
 
+fn has_two_slow_gaps(times: impl Iterator<Item = Time> + Clone) -> bool {
+    const MIN_SLOW_GAP: Duration = Duration::from_millis(750);
+    let gaps = times.clone().zip(times.skip(1));
+    gaps.filter(|&(time, next)| next >= time + MIN_SLOW_GAP).count() >= 2
+}
+
 struct Silence {
     deadline: Deadline,
     /// The least time that was left until the limit.
@@ -58,6 +65,8 @@ pub struct LeaseHistory {
     reserved_delegations: BTreeSet<DelegationNumber>,
     end_times: BTreeMap<DelegationNumber, Time>,
     publication_times: BTreeMap<Height, Time>,
+    /// The time at which each executor's feed first showed a height.
+    feed_times: BTreeMap<(ProcessIndex, Height), Time>,
     /// The leases that an executor learned of.
     held_leases: BTreeSet<LeaseId>,
     /// The last height at which each executor had a fault, by name.
@@ -165,13 +174,29 @@ impl Checker {
         self.leases.end_times.insert(successor, self.leases.end_times[&number]);
     }
 
-    /// Whether a block after `height` took twice the block time, which includes the latest one.
-    pub(super) fn has_slow_block_since(&self, height: Height, now: Time) -> bool {
-        let times = self.leases.publication_times.range(height..).map(|(_, &time)| time);
-        times
-            .clone()
-            .zip(times.skip(1).chain([now]))
-            .any(|(time, next)| next - time >= 2 * BLOCK_TIME)
+    /// Whether two blocks after `height` were slow.
+    pub(super) fn has_slow_blocks_since(&self, height: Height) -> bool {
+        has_two_slow_gaps(self.leases.publication_times.range(height..).map(|(_, &time)| time))
+    }
+
+    /// Whether `executor` has waited long for two of the blocks that it had just received at
+    /// `height`, or later ones. That includes the block that it waits for at `now`.
+    pub(super) fn has_slow_feed(&self, executor: ProcessIndex, height: Height, now: Time) -> bool {
+        let times = &self.leases.feed_times;
+        let earlier = times.range((executor, Height::ZERO)..(executor, height));
+        let start =
+            earlier.rev().take(RECENT_BLOCK_COUNT).last().map_or((executor, height), |it| *it.0);
+        let recent = times.range(start..(executor + 1, Height::ZERO));
+        has_two_slow_gaps(recent.map(|(_, &time)| time).chain([now]))
+    }
+
+    pub fn record_feed_time(&mut self, executor: ProcessIndex, height: Height, now: Time) {
+        self.leases.feed_times.entry((executor, height)).or_insert(now);
+    }
+
+    /// Whether an executor has learned of `lease`.
+    pub(super) fn was_lease_held(&self, lease: LeaseId) -> bool {
+        self.leases.held_leases.contains(&lease)
     }
 
     pub fn record_lease_holder(&mut self, lease: Option<LeaseId>) {

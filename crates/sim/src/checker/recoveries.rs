@@ -142,14 +142,16 @@ impl Checker {
             let is_final = is_revoked || named_lease.is_some();
             let counter = match get_continuation(&info).expect("it has reverted") {
                 Continuation::Recoverable => {
-                    // A process that dies during a registration leaves a lease that its successor
-                    // cannot name. That one expires as any other.
-                    let has_later_lease = named_lease.is_some_and(|&named| {
+                    // Bug 372: a process that dies during a registration leaves a lease that it
+                    // never held, and that its successor cannot name.
+                    let has_unknown_lease = named_lease.is_some_and(|&named| {
                         let mut later = self.recoveries.holders.range(LeaseId(named.0 + 1)..);
-                        later.any(|(_, &holder)| holder == recovery.holder)
+                        later
+                            .rfind(|(_, holder)| **holder == recovery.holder)
+                            .is_some_and(|(&lease, _)| !self.was_lease_held(lease))
                     });
                     assert!(
-                        !is_final || (has_later_lease && !is_revoked),
+                        !is_final || (has_unknown_lease && !is_revoked),
                         "recovery: delegation {number} is recoverable after a final end"
                     );
                     assert!(!is_timed_out, "recovery: delegation {number} outlasts its timeout");

@@ -21,8 +21,6 @@ const INCLUSION_BLOCKS: u64 = 3;
 const RECONNECT_BLOCKS: u64 = 20;
 /// A healthy executor needs at most this many blocks for a final checkpoint.
 const HAND_BACK_BLOCKS: u64 = 10;
-/// A standby needs this many blocks with credit to notice its primary's fault and to take over.
-const HANDOVER_BLOCKS: u64 = 9;
 /// A backlog in fewer blocks leaves a standby the time for a takeover.
 const FAULTY_BACKLOG_BLOCKS: u64 = 4;
 /// A delegation with a served writer is revoked only after this many blocks without a checkpoint.
@@ -187,10 +185,8 @@ impl Checker {
                 if previous.is_some_and(|revoke| revoke.author == RevokeAuthor::Principal) {
                     continue;
                 }
-                let start_height = height.saturating_sub(RECENT_BLOCK_COUNT as u64);
                 assert!(
-                    self.has_slow_block_since(start_height, now)
-                        || self.revokes.has_delay_since(executor, start_height),
+                    self.has_slow_feed(executor, *height, now),
                     "P5: {} reverts delegation {number} although blocks are prompt",
                     info.executor
                 );
@@ -243,25 +239,20 @@ impl Checker {
             revoked.executor
         );
         let (Some(standby), Some(group)) = (&revoked.standby, revoked.group) else { return };
-        // Slow blocks leave an automatic revoke no time for a promotion, and its revert is recovered.
-        if block_count < ttl_blocks && revoke.author == RevokeAuthor::Executor {
+        // Bug 61: slow blocks leave an automatic revoke no time for a promotion. Its revert is recovered.
+        if block_count < ttl_blocks
+            && revoke.author == RevokeAuthor::Executor
+            && self.has_slow_blocks_since(revoke_height.saturating_sub(RECENT_BLOCK_COUNT as u64))
+        {
             return;
         }
         let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
-        // An overload can take the blocks that the primary's fault has left.
-        let lacks_credit = executors.into_iter().any(|executor| {
-            let overload_count = count_blocks(overload_heights, executor, revoke_height);
-            overload_count > 0 && overload_count + HANDOVER_BLOCKS > block_count
-        });
         // A detachment after the revoke is judged as one before a lease's expiry.
         let previous = super::find_delegation(self.get_state_at(self.get_height() - 1), number);
         if previous.and_then(|previous| previous.group).is_some_and(|group| {
             group.primary == revoked.assignment.lease && group.standby.is_none()
         }) {
-            if !lacks_credit {
-                self.failovers
-                    .check_partner_removal(info, has_refusal || is_blocked(backlog_heights));
-            }
+            self.failovers.check_partner_removal(info, has_refusal || is_blocked(backlog_heights));
             return;
         }
         // P6 needs a fault of each. The standby's must fall into the blocks in which it takes over.
@@ -279,7 +270,7 @@ impl Checker {
             || held_leases.get(&executors[1]) != Some(&group.standby)
             || (is_promoted && self.refusals.has_refusal_after_term(number, group.term));
         assert!(
-            has_primary_fault && (has_standby_fault || lacks_credit),
+            has_primary_fault && has_standby_fault,
             "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
             revoked.executor
         );
