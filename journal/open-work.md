@@ -61,6 +61,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 ## Recordings
 
 - An executor without a standby that dies while its uploads are behind leaves a hole. An only archive that loses its disk continues each live match at its next periodic state.
+- A slot's new holder that sends its own queries can get the changes to its records from the reset on, and after a hole the next stored state (bug 356).
 - `backup` omits recordings, HTTP does not serve them, and an owner cannot delete one.
 - The simulator runs no archive. No test has more than 400 recorded matches, or an archive's full disk. The cost of the executor's sockets is not measured.
 

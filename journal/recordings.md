@@ -28,6 +28,17 @@ a standby that reverted before its first checkpoint gave its chunks the term 0. 
 One run had 400 matches at 10 Hz, half with a standby. It killed an archive and deleted its recordings, killed an executor, paused both archives for 12 s, and drained an executor.
 Each archive alone then had the 227,434 committed transactions, and none of the 300 that were rolled back. The median latency of `apply` was 2.3 to 2.8 ms in every phase.
 
+A tester then found these bugs, whose cases are in `tests/cases/recordings`:
+
+| Bug | Fix |
+|---|---|
+| 356: a slot's new holder read the state at the reset, with its predecessor's records | It begins before its first transaction, or at the latest state. The first entry after the reset would not do, since a tick can precede the owner's cleanup. |
+| 357, 358: an archive that was cut off kept its readers, and honored expired tokens | A page needs a linearizable read of the last 5 s, which queries renew in the background. |
+| 359: a standby's chunks lacked the resets | The stream carries the slots' generations. |
+| 360: each new gap restarted the timeout of all | It restarts only those of later gaps. |
+| 361: `fromLatest` lacked the time of earlier delegations | A state carries that time. |
+| 367: a reset outlived a restore | The restore drops the generations that the ledger lacks. The fix of 356 alone would pass this case. |
+
 ## Measurements
 
 These ran on 32 cores with a load average of 100. `measure_engine 4000 UPDATES [1] [--recorded]` has no sockets, and ran three times in turn:

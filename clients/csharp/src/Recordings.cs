@@ -34,7 +34,7 @@ public sealed class RecordingFrame
     /// <summary>All keys in the first frame, and after a hole.</summary>
     public IReadOnlyList<string> ChangedKeys { get; }
 
-    /// <summary>Since the start of the first frame's delegation, without the pauses between delegations.</summary>
+    /// <summary>Since the start of the match, without the pauses between delegations.</summary>
     public TimeSpan Time => TimeSpan.FromMilliseconds(fields.Get<ulong>("time_ms"));
 
     /// <summary>The slot that submitted the transaction, if one did.</summary>

@@ -54,7 +54,7 @@ export interface RecordingFrame {
   state: State;
   /** All keys in the first frame, and after a hole. */
   changedKeys: readonly string[];
-  /** Since the start of the first frame's delegation, without the pauses between delegations. */
+  /** Since the start of the match, without the pauses between delegations. */
   timeMs: number;
   /** The slot that submitted the transaction, if one did. */
   writer: number | null;

@@ -19,7 +19,7 @@ pub struct RecordingFrame {
     pub state: Arc<State>,
     /// `None` for the first frame, and after a hole.
     pub update: Option<Update>,
-    /// Since the start of the first frame's delegation, without the pauses between delegations.
+    /// Since the start of the match, without the pauses between delegations.
     pub time_ms: u64,
     /// Present if a writer called the program, and the reader may see that slot's inputs.
     pub input: Option<Vec<u8>>,
@@ -105,6 +105,7 @@ impl RecordingCursor {
         let (mut update, mut input, mut missed_count) = (None, None, 0);
         let (state, time_ms) = match (page.state.take(), &mut self.state) {
             (Some(recorded), slot) => {
+                self.base_time_ms = self.base_time_ms.max(recorded.base_time_ms);
                 if recorded.follows_hole {
                     missed_count = recorded.snapshot.sequence.count_since(previous_sequence);
                 }
@@ -134,7 +135,7 @@ impl RecordingCursor {
             }
         };
         if page.delegation != previous_delegation {
-            self.base_time_ms = self.time_ms;
+            self.base_time_ms = self.base_time_ms.max(self.time_ms);
         }
         self.time_ms = self.time_ms.max(self.base_time_ms.saturating_add(time_ms));
         let (sequence, state, time_ms) = (state.sequence, state.clone(), self.time_ms);

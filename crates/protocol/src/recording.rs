@@ -81,6 +81,8 @@ impl RecordingPage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedState {
+    /// The sum of the times of the earlier delegations' last committed entries.
+    pub base_time_ms: u64,
     pub time_ms: u64,
     /// No archive has the entries between the query's start and this state.
     pub follows_hole: bool,

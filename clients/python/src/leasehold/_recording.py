@@ -16,7 +16,7 @@ class RecordingFrame:
     changed_keys: Sequence[str]
     """All keys in the first frame, and after missed transactions."""
     time_ms: int
-    """Since the start of the first frame's delegation, without the pauses between delegations."""
+    """Since the start of the match, without the pauses between delegations."""
     writer: int | None
     """The slot that submitted the transaction, if one did."""
     input: bytes | None

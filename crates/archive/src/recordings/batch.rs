@@ -81,8 +81,12 @@ impl<'a> Batch<'a> {
         }
         let (gaps, is_kept) = (recording.list_gaps(), !recording.segments.is_empty());
         let has_timeout = |gap: &&Gap| gap.timeout.is_some();
-        if !gaps.iter().filter(has_timeout).eq(old_gaps.iter().filter(has_timeout)) {
-            recording.gap_time_ms = self.view.clock_ms;
+        let mut unchanged = old_gaps.iter().filter(has_timeout);
+        if let Some(gap) =
+            gaps.iter().filter(has_timeout).find(|&gap| unchanged.next() != Some(gap))
+        {
+            recording.gap_times_ms.retain(|time| time.0 < gap.range.start);
+            recording.gap_times_ms.push((gap.range.start, self.view.clock_ms));
         }
         if gaps.is_empty() != old_gaps.is_empty() {
             let value = (!gaps.is_empty()).then(Vec::new);

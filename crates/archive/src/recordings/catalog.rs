@@ -35,8 +35,9 @@ pub struct Recording {
     /// The byte limit has removed everything before the state with this index.
     pub min_index: EntryIndex,
     pub byte_count: u64,
-    /// The archive's clock when the gaps that may become holes last changed.
-    pub gap_time_ms: u64,
+    /// Ascending. For the gaps from each index on that may become holes, the archive's clock when
+    /// they or earlier ones last changed.
+    pub gap_times_ms: Vec<(EntryIndex, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,7 +174,7 @@ impl Recording {
             has_start: false,
             min_index: 0,
             byte_count: 0,
-            gap_time_ms: 0,
+            gap_times_ms: Vec::new(),
         }
     }
 
@@ -291,7 +292,9 @@ impl Recording {
 
     /// Whether no executor is expected to fill `gap` any more.
     pub fn is_overdue(&self, gap: &Gap, archive_clock_ms: u64) -> bool {
-        let age = Duration::from_millis(archive_clock_ms.saturating_sub(self.gap_time_ms));
+        let count = self.gap_times_ms.partition_point(|time| time.0 <= gap.range.start);
+        let time_ms = self.gap_times_ms[..count].last().map_or(0, |time| time.1);
+        let age = Duration::from_millis(archive_clock_ms.saturating_sub(time_ms));
         gap.timeout.is_some_and(|timeout| age >= timeout)
     }
 

@@ -101,11 +101,42 @@ impl<'a> Reader<'a> {
             RecordingStart::After(index) if index >= first_index => self.read_entries(index),
             RecordingStart::Latest => match self.find_state(EntryIndex::MAX)? {
                 Some((state, stop)) if state.get_index() >= first_index => {
-                    Ok(self.create_state_page(state, false, stop))
+                    self.create_state_page(state, false, stop)
                 }
-                _ => self.read_state(first_index, false),
+                _ => self.read_first_state(first_index),
             },
-            _ => self.read_state(first_index, false),
+            _ => self.read_first_state(first_index),
+        }
+    }
+
+    /// The states that follow a slot's reset may still have the previous player's records. So its
+    /// holder begins with one that it could read elsewhere: that before its first transaction, or else
+    /// the last committed one.
+    fn read_first_state(&self, first_index: EntryIndex) -> io::Result<Reading> {
+        if self.rights.find_reset().is_none() {
+            return self.read_state(first_index, false);
+        }
+        let mut index = first_index;
+        'search: for (segment, span) in &self.spans {
+            for stored in &segment.ranges {
+                let range = stored.start.max(index).max(span.start)..stored.end.min(span.end);
+                let mut is_own = false;
+                if !range.is_empty() {
+                    (index, _) = self.scan_entries(segment, range, |entry, _| {
+                        is_own = self.rights.is_own_slot(entry.update.cause);
+                        Ok(!is_own)
+                    })?;
+                }
+                if is_own {
+                    index -= 1;
+                    break 'search;
+                }
+            }
+            index = index.max(span.end);
+        }
+        match self.are_holes(first_index, index) {
+            true => self.read_state(index, false),
+            false => Ok(Reading::Missing),
         }
     }
 
@@ -207,7 +238,7 @@ impl<'a> Reader<'a> {
     fn read_state(&self, index: EntryIndex, follows_hole: bool) -> io::Result<Reading> {
         match self.find_state(index)? {
             Some((state, _)) if state.get_index() == index => {
-                return Ok(self.create_state_page(state, follows_hole, Stop::Reached));
+                return self.create_state_page(state, follows_hole, Stop::Reached);
             }
             Some((state, stop @ Stop::Young(_))) => {
                 return Ok(self.create_page(state.segment.number, 0, stop));
@@ -242,7 +273,7 @@ impl<'a> Reader<'a> {
         Ok(match self.find_remaining_delay(segment, time_ms) {
             _ if !self.are_holes(index, state.get_index()) => Reading::Missing,
             Some(delay) => self.create_page(segment.number, 0, Stop::Young(delay)),
-            None => self.create_state_page(state, true, Stop::Reached),
+            None => self.create_state_page(state, true, Stop::Reached)?,
         })
     }
 
@@ -288,18 +319,31 @@ impl<'a> Reader<'a> {
         Ok(Reading::Page(RecordingPage { entries: entries.into(), ..page }, delay))
     }
 
-    fn create_state_page(&self, state: FoundState<'_>, follows_hole: bool, stop: Stop) -> Reading {
+    fn create_state_page(
+        &self,
+        state: FoundState<'_>,
+        follows_hole: bool,
+        stop: Stop,
+    ) -> io::Result<Reading> {
         let (progress, delay) = self.describe_progress(state.get_index(), stop);
         let FoundState { segment, time_ms, mut snapshot } = state;
         if let Some(readable) = self.rights.get_readable() {
             snapshot = ReadFilter::new(readable, snapshot.keys.get_original_keys())
                 .filter_snapshot(&snapshot);
         }
-        let state = Some(RecordedState { time_ms, follows_hole, snapshot: Box::new(snapshot) });
-        Reading::Page(
-            RecordingPage { state, ..self.create_empty_page(segment.number, progress) },
-            delay,
-        )
+        let mut base_time_ms: u64 = 0;
+        for (earlier, span) in &self.spans {
+            if earlier.number < segment.number && !span.is_empty() {
+                self.scan_entries(earlier, span.end - 1..span.end, |entry, _| {
+                    base_time_ms = base_time_ms.saturating_add(entry.time_ms);
+                    Ok(false)
+                })?;
+            }
+        }
+        let snapshot = Box::new(snapshot);
+        let state = Some(RecordedState { base_time_ms, time_ms, follows_hole, snapshot });
+        let page = RecordingPage { state, ..self.create_empty_page(segment.number, progress) };
+        Ok(Reading::Page(page, delay))
     }
 
     /// Returns a page without contents, for a reader at `index`.

@@ -315,6 +315,16 @@ fn follow_restore(batch: &mut Batch<'_>, state: &State) -> io::Result<()> {
                     (Phase::Active, None, None);
                 merge_lineage(origin, recording, state);
             }
+            // The restored chain repeats the generations of the resets that it has lost.
+            let terms = recording.description.as_ref().map(|description| &description.terms);
+            let kept = Vec::from_iter(
+                terms.iter().flat_map(|terms| terms.slot_generations.iterate_generations()),
+            );
+            for segment in &mut recording.segments {
+                segment
+                    .resets
+                    .retain(|reset| kept.iter().any(|kept| kept.0 == reset.0 && kept.1 >= reset.1));
+            }
             Ok(())
         })?;
     }

@@ -325,6 +325,7 @@ impl Engine {
                     let height = self.feed.get_height();
                     self.channels.recheck_tokens(&mut self.delegations, index, height);
                     if reset_slots != 0 {
+                        self.replicate_slot_generations(index);
                         self.channels.disconnect_vacant_slots(
                             (index, &mut self.delegations[index]),
                             reset_slots,

@@ -38,6 +38,10 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A query looks this often for an entry that an executor or a peer is about to supply.
 const MISSING_ENTRY_INTERVAL: Duration = Duration::from_millis(25);
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// An archive serves pages for this long after it has last learned the ledger's height, so that one
+/// that is cut off neither keeps its readers nor honors an expired token.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
 /// Of all executors' chunks that wait for the disk.
 const MAX_UNSTORED_BYTES: usize = 256 << 20;
 
@@ -48,6 +52,15 @@ pub(super) struct RecordingsHandle {
     pub copy_key_prefix: [u8; 16],
     peers: Mutex<Vec<ArchiveClient>>,
     unstored_bytes: Arc<Semaphore>,
+    freshness: std::sync::Mutex<Freshness>,
+}
+
+#[derive(Default)]
+struct Freshness {
+    /// The start and the height of the last linearizable read.
+    confirmation: Option<(Instant, Height)>,
+    /// That of the last one in the background.
+    request_time: Option<Instant>,
 }
 
 impl RecordingsHandle {
@@ -93,7 +106,12 @@ impl RecordingsHandle {
             copy_key_prefix: std::array::from_fn(|index| key.get_public_key().0[index]),
             peers: Mutex::new(create_clients(config, chain_id)?),
             unstored_bytes: Arc::new(Semaphore::new(MAX_UNSTORED_BYTES)),
+            freshness: Default::default(),
         })
+    }
+
+    fn lock_freshness(&self) -> std::sync::MutexGuard<'_, Freshness> {
+        self.freshness.lock().expect("no holder of the lock panics")
     }
 
     async fn is_peer_key(&self, key: PublicKey) -> bool {
@@ -254,6 +272,35 @@ impl NodeHandle {
         }
     }
 
+    async fn renew_confirmation(&self) -> Result<Height, Error> {
+        let start_time = Instant::now();
+        let height = self.find_min_height(Consistency::Linearizable).await?;
+        let mut freshness = self.get_archive()?.recordings.lock_freshness();
+        freshness.confirmation = freshness.confirmation.max(Some((start_time, height)));
+        Ok(height)
+    }
+
+    /// Returns a height that the ledger had at most `MAX_CONFIRMATION_AGE` ago. While queries keep
+    /// arriving, none waits for it.
+    async fn find_recent_height(&self) -> Result<Height, Error> {
+        {
+            let mut freshness = self.get_archive()?.recordings.lock_freshness();
+            if let Some((time, height)) = freshness.confirmation
+                && time.elapsed() < MAX_CONFIRMATION_AGE
+            {
+                if freshness.request_time.map_or(time, |last| last.max(time)).elapsed()
+                    >= CONFIRMATION_INTERVAL
+                {
+                    freshness.request_time = Some(Instant::now());
+                    let node = self.clone();
+                    tokio::spawn(async move { node.renew_confirmation().await });
+                }
+                return Ok(height);
+            }
+        }
+        self.renew_confirmation().await
+    }
+
     async fn wait_for_page(
         &self,
         (consistency, query): (Consistency, &RecordingQuery),
@@ -261,7 +308,11 @@ impl NodeHandle {
         reader: &Mutex<()>,
     ) -> Result<(Height, RecordingPage), Error> {
         let recordings = &self.get_archive()?.recordings.recordings;
-        let min_height = self.find_min_height(consistency).await?.max(Height(1));
+        let min_height = match consistency {
+            Consistency::Linearizable => self.renew_confirmation().await?,
+            _ => self.find_min_height(consistency).await?.max(self.find_recent_height().await?),
+        }
+        .max(Height(1));
         let (name, deadline) = (&self.get_config().name, Instant::now() + QUERY_TIMEOUT);
         let mut heights = recordings.subscribe_height();
         if timeout_at(deadline, heights.wait_for(|&height| height >= min_height)).await.is_err() {

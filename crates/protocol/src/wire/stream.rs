@@ -92,6 +92,12 @@ pub enum StreamRecord<'a> {
     EndRecording {
         member: MemberIndex,
     },
+    /// The [`crate::SlotGenerations`] of a recorded member, after a slot's reset.
+    SlotGenerations {
+        member: MemberIndex,
+        #[serde(with = "serde_bytes")]
+        encoding: &'a [u8],
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

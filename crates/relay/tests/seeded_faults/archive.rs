@@ -27,7 +27,12 @@ impl Backend {
             end = visible_count.min(info.committed_sequence.0 + 1);
             if start == RecordingStart::Latest {
                 let snapshot = Box::new(latest.create_snapshot(Sequence(first)));
-                state = Some(RecordedState { time_ms: 0, follows_hole: false, snapshot });
+                state = Some(RecordedState {
+                    base_time_ms: 0,
+                    time_ms: 0,
+                    follows_hole: false,
+                    snapshot,
+                });
             }
             for sequence in (first..end).map(Sequence).filter(|_| state.is_none()) {
                 let delta = latest.encode_delta(sequence);

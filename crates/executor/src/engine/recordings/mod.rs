@@ -9,7 +9,9 @@ mod outbox;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use leasehold_protocol::wire::{ChunkSource, ChunkUpload, StreamRecord, UploadAcknowledgement};
+use leasehold_protocol::wire::{
+    ChunkSource, ChunkUpload, StreamRecord, UploadAcknowledgement, encode_value,
+};
 use leasehold_protocol::{DelegationNumber, EntryIndex, Time};
 
 use self::outbox::Outbox;
@@ -195,6 +197,18 @@ impl Engine {
         recorder.set_slot_generations(generations);
         self.recordings.interrupted.extend(recorder.needs_state.then_some(number));
         self.delegations.flush_recording(index);
+    }
+
+    /// Follows a slot's reset, so that the standby's chunks show it at the same index.
+    pub(super) fn replicate_slot_generations(&mut self, index: DelegationIndex) {
+        let delegation = &self.delegations[index];
+        if delegation.terms.is_recorded {
+            let encoding = &encode_value(&delegation.terms.slot_generations);
+            self.channels.replicate_record(delegation, |member| StreamRecord::SlotGenerations {
+                member,
+                encoding,
+            });
+        }
     }
 
     /// Follows the ledger's word that this executor was the last primary of the row `number`: its

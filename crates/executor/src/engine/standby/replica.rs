@@ -41,11 +41,12 @@ impl ReplicaMember {
         if state.has_update_log && state.update_log.is_none() {
             state.update_log = Some(UpdateLog::new(&state.machine));
         }
-        if let Some((time_ms, log)) = state.recording_time_ms.zip(state.update_log.as_mut()) {
+        if let Some(((time_ms, generations), log)) =
+            state.recording.take().zip(state.update_log.as_mut())
+        {
             let (owner, Assignment { origin, number, .. }) = (state.owner, state.assignment);
             let source = ChunkSource { owner, origin, delegation: number };
-            log.recorder =
-                Some(Recorder::new(source, &state.machine, Default::default(), (time_ms, now)));
+            log.recorder = Some(Recorder::new(source, &state.machine, generations, (time_ms, now)));
         }
         let timer = state.timer.map(|position| Timer::from_position(position, now));
         let modules = modules.acquire_programs(state.owner, state.programs);
@@ -228,6 +229,11 @@ impl Replica {
             StreamRecord::Archived { member, index } => {
                 if let Some(recorder) = find_member(&mut self.members, member)?.find_recorder() {
                     recorder.remove_archived(index);
+                }
+            }
+            StreamRecord::SlotGenerations { member, encoding } => {
+                if let Some(recorder) = find_member(&mut self.members, member)?.find_recorder() {
+                    recorder.set_slot_generations(&decode_value(encoding)?);
                 }
             }
             StreamRecord::EndRecording { member } => {

@@ -7,7 +7,7 @@ use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
     Assignment, Ending, HOST_FAILURE_PREFIX, Height, PrincipalId, ProgramStatus, ProgramTerms,
-    RecoveryOffer, SlotIndex, Terms, Time, UpgradeResult,
+    RecoveryOffer, SlotGenerations, SlotIndex, Terms, Time, UpgradeResult,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -41,8 +41,9 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     pub timer: Option<TimerPosition>,
     /// A standby that gets a copy starts an empty log.
     pub has_update_log: bool,
-    /// The clock of a recorded delegation, whose standby starts a recorder with the copy.
-    pub recording_time_ms: Option<u64>,
+    /// The clock and the slots' generations of a recorded delegation, whose standby starts a recorder
+    /// with the copy.
+    pub recording: Option<(u64, SlotGenerations)>,
     #[serde(skip)]
     pub update_log: Option<Box<UpdateLog>>,
 }
@@ -155,8 +156,9 @@ impl Delegation {
             owner: self.owner,
             programs: self.list_programs(),
             has_update_log: self.update_log.is_some(),
-            recording_time_ms: (self.update_log.as_ref())
-                .and_then(|log| Some(log.recorder.as_ref()?.read_clock_ms(now))),
+            recording: (self.update_log.as_ref())
+                .and_then(|log| log.recorder.as_ref())
+                .map(|recorder| (recorder.read_clock_ms(now), self.terms.slot_generations.clone())),
             update_log: None,
             timer: self.timer.map(|timer| timer.to_position(now)),
         }
@@ -174,7 +176,7 @@ impl Delegation {
             programs,
             timer,
             has_update_log,
-            recording_time_ms: None,
+            recording: None,
             update_log,
         }
     }
