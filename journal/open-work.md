@@ -105,8 +105,8 @@ Read or seen once, without a case.
 - An update costs 52 to 65 µs in TypeScript, against 40.
 - A watcher of one of many matches costs 2.4 times a bare `send`, against 2. An HTTP listing costs 39 times a bare response ([reads](http-reads.md)).
 - One core of a relay serves 1.95 times the audience of NATS and of Colyseus, within a search resolution of 12%.
-- A join in `peak-joins` takes 1.17 s at p99, against 1.0 s, because it waits for its checkpoint ([costs](cost-of-fixes.md)).
-- `trace-struct` passes two runs of three, and has 0.82 s in the third. `live-game` has a lag of 1.03 to 1.38 s ([where the time goes](where-the-time-goes.md)). Not built: credits before the previous commit, a faster codec, and sharing the best model among executors.
+- A join in `peak-joins` takes 1.25 s at p99, against 1.0 s. It waits for its checkpoint, and the followers execute each block for 125 to 150 ms after its seal ([runs](where-the-time-goes.md#with-patterns-and-fewer-threads)).
+- `live-game` passes one run of three: another has a lag of 1.06 s, and the third a pause of 1.37 s whose cause is unknown. `trace-struct` has 0.92 s and `trace-100k` 2.42 s, and `trace-200k` has not run with model format 2 ([where the time goes](where-the-time-goes.md#with-patterns-and-fewer-threads)). No run has compared `core_count` or the longer read interval by itself, and 500,000 reads a second have not run with them.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
 - After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.

@@ -107,3 +107,25 @@ Whole runs of `live-game` on `684f7b16`, in this order, on 32 otherwise idle cor
 
 The lag was 1.58 to 2.02 s on `83ef051c`. Most of the gain is the harness's, which no longer takes the ledger's cores. In the median block the last executor ends its encoding 10 to 28 ms after the seal,
 and the event loops that were never restarted are 94% busy. Without faults, 0.2% of the checkpoints were late.
+
+## With patterns and fewer threads
+
+`6c1335b9` has [patterns](record-patterns.md), the [limit on credits](execution-limit.md) and [fewer threads](worker-threads.md). These whole runs were in this order, on 32 otherwise idle cores. All are valid,
+and fail only the limits in bold. No older commit ran in between: `cc5a119c` had 1.69 to 2.54 s in the first table. The last changes were measured only together.
+
+| Scenario | Seconds that the host withheld | Lag p99 | Join | Direct write | Leave | Checkpoints per block | Median block: credit, seal, notice, ms | Other misses |
+|---|---|---|---|---|---|---|---|---|
+| `live-game` | 10 | 0.93 s | 1.08 s | 0.52 s | 0.79 s | 38,100 of 73 B | 37, 400, 425 | |
+| `trace-struct` | 61 | **0.92 s** | | 0.54 s | | 36,500 of 75 B | 66, 401, 452 | **Ack 5.4 ms** |
+| `live-game` | 35 | **1.06 s** | 1.20 s | 0.61 s | 0.83 s | 34,100 of 79 B | 84, 401, 473 | |
+| `live-game` | 1 | 0.86 s | 1.04 s | 0.51 s | 0.79 s | 38,800 of 73 B | 34, 400, 421 | **Longest pause 1.37 s** |
+| `trace-100k` | 1 | **2.42 s** | | 0.57 s | | 3,520 of 172 B | 237, 400, 410 | |
+| `peak-joins` | 2 | 6.16 s | **1.25 s** | **0.70 s** | 0.40 s | 2,870 of 808 B | 227, 400, 550 | |
+
+On a quiet host, all 40,000 matches are in every block between the faults, a block commits 12 to 15 ms after its seal, and the p99 lag is 0.7 s. What remains:
+
+1. **Processor time has little margin.** The lag follows the time that the host withheld. The sequencers run or wait for a core in 70 to 75% of their time, and a ledger node still spends about 13 µs on a checkpoint.
+   Once a block is late, the limit on credits makes matches skip. Not tried: three cores of its own for each voter, and seven generators instead of nine.
+2. **`trace-100k` lacks bytes.** Its 146 writes need 5.7 blocks for a round. Five blocks would need 149 B per checkpoint, and a held-out delta of 20 ticks alone has 163 B.
+3. **In `peak-joins` the followers execute for 125 to 150 ms after the seal,** and a join pays that twice. Blocks without models get no previews. Which part of the block takes that time was not profiled.
+4. **The pause of 1.37 s** was not traced. That run had the least contention.
