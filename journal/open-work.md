@@ -82,7 +82,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A modified client can name an old position and get up to 16 kB of updates from before its slot's reset. Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
-- Simulator seeds that are not traced: 36000053 (P5), 36000634 and 36000989 (P6) on `b093a7d0`. The cause of bug 61's 17.7 s with `--phase 0.7` is not traced either: the executor decides on its revoke about 9 s after the cut.
+- Simulator seeds that are not traced: 36000634 (bug 374), and 36000053 (P5) and 36000989 (P6), which fail on `b093a7d0` and pass on `94f57521`. The cause of bug 61's 17.7 s with `--phase 0.7` is not traced either: the executor decides on its revoke about 9 s after the cut.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
