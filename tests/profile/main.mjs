@@ -69,7 +69,9 @@ console.log(
   `checkpoints/block ${Math.round(checkpointCount / blocks.length)}, late ${latePercent.toFixed(1)}%`,
 );
 
-console.log(`means of ${SERIES_BLOCKS} blocks: 1,000 checkpoints, % late, seal ms, commit ms after it`);
+console.log(
+  `means of ${SERIES_BLOCKS} blocks: 1,000 checkpoints, % late, seal ms, commit ms after it`,
+);
 const getEndMs = (block, phase) => block.phases[phase].at(-1)?.offsetMs ?? 0;
 const series = Array.from({ length: blocks.length / SERIES_BLOCKS }, (_, index) => {
   const group = blocks.slice(index * SERIES_BLOCKS, (index + 1) * SERIES_BLOCKS);
