@@ -1,6 +1,7 @@
 // After a backup the owner resets a slot. The restore loses that reset, and keeps the archive's recordings. The slot's
 // first player gets a private hand. The owner clears it, resets the slot, and issues the next player's token, which must
-// read nothing from before that reset. With --control the lost history has no reset.
+// read nothing from before that reset. Slot 2 is reset before and after the backup, and its player must still read its
+// transaction from before the backup. With --control the lost history has no reset.
 import {
   Transaction,
   connect,
@@ -40,9 +41,13 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
     privatePrefixes: [KEY],
     record: true,
   });
+  await oldGame.resetSlot(2);
+  const playerOptions = { keys: [KEY], operations: ["put"], readable: [KEY] };
+  const player = await oldClient.join(oldGame.issueToken(2, playerOptions));
+  await commitHand(player, "eve's hand");
   await commitHand(oldGame, "empty");
   await runCommand("leasehold backup monday.backup");
-  if (!isControl) await oldGame.resetSlot(1);
+  for (const slot of isControl ? [] : [1, 2]) await oldGame.resetSlot(slot);
   await commitHand(oldGame, "lost");
   await sleep(4000);
   oldClient.close();
@@ -50,7 +55,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
 
   const client = await connect(PROFILE_PATH);
   const game = await client.attach("match", { autoResume: true });
-  await commitHand(game, "ann's hand");
+  await commitHand(await client.join(game.issueToken(1, playerOptions)), "ann's hand");
   await commitHand(game, "empty");
   await game.resetSlot(1);
   await commitHand(game, "bob's hand");
@@ -59,5 +64,10 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
   const hands = await listHands({ token: game.issueToken(1, { readable: [KEY] }) });
   const message = `Bob's token reads ${JSON.stringify(hands)}, and the owner ${JSON.stringify(await listHands())}`;
   if (!hands.includes("bob's hand")) throw new Error(message);
-  return createVerdict(hands.includes("ann's hand") ? [message] : [], message);
+  const problems = hands.includes("ann's hand") ? [message] : [];
+  const earlierHands = await listHands({ token: game.issueToken(2, playerOptions) });
+  if (!earlierHands.includes("eve's hand")) {
+    problems.push(`slot 2 reads only ${JSON.stringify(earlierHands)}`);
+  }
+  return createVerdict(problems, message);
 });

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_ledger_state::RecordedDelegation;
-use leasehold_protocol::wire::ChunkUpload;
+use leasehold_protocol::wire::{ChunkUpload, RecordingChunk};
 use leasehold_protocol::{
     Continuation, DelegationNumber, End, EntryIndex, GroupEpoch, Height, PrincipalId, Sequence,
     SlotGeneration, SlotIndex, Terms,
@@ -150,8 +150,12 @@ impl Segment {
             }
             _ => (offset_ms, term),
         });
-        let index = upload.chunk.start_index;
-        let generations = upload.chunk.slot_generations.iterate_generations();
+        self.record_resets(&upload.chunk);
+    }
+
+    pub fn record_resets(&mut self, chunk: &RecordingChunk) {
+        let (index, generations) =
+            (chunk.start_index, chunk.slot_generations.iterate_generations());
         for (slot, generation) in generations.filter(|&(_, generation)| generation > 0) {
             match self.resets.iter_mut().find(|reset| reset.0 == slot) {
                 Some(reset) if reset.1 == generation => reset.2 = reset.2.min(index),
@@ -304,10 +308,14 @@ impl Recording {
         slot: SlotIndex,
         generation: SlotGeneration,
     ) -> Option<EntryIndex> {
-        self.list_spans().into_iter().find_map(|(segment, span)| {
+        let spans = self.list_spans();
+        let end_index = spans.last()?.1.end;
+        spans.into_iter().find_map(|(segment, span)| {
             let mut resets = segment.resets.iter();
             let &(.., index) = resets.find(|reset| reset.0 == slot && reset.1 >= generation)?;
-            (index <= span.end).then_some(index)
+            // A restore may have lost a reset that no committed entry follows. If it has not, the
+            // next delegation shows the reset at the same index.
+            (index < span.end || (index, span.end) == (end_index, end_index)).then_some(index)
         })
     }
 

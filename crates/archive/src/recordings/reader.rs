@@ -100,7 +100,11 @@ impl<'a> Reader<'a> {
         match start {
             RecordingStart::After(index) if index >= first_index => self.read_entries(index),
             RecordingStart::Latest => match self.find_state(EntryIndex::MAX)? {
-                Some((state, stop)) if state.get_index() >= first_index => {
+                // A state that precedes a gap may still have the records of the slot's previous player.
+                Some((state, stop))
+                    if self.rights.find_reset().is_none()
+                        || (stop == Stop::Reached && state.get_index() >= first_index) =>
+                {
                     self.create_state_page(state, false, stop)
                 }
                 _ => self.read_first_state(first_index),

@@ -312,3 +312,56 @@ fn a_delay_counts_on_the_slowest_clock_of_the_latest_term() {
         );
     }
 }
+
+/// Returns the index of the first state that `slot` reads with a filter after its first reset.
+fn find_start_index(fixture: &Fixture, slot: SlotIndex, start: RecordingStart) -> Option<u64> {
+    let scope = TokenOptions::for_calls().to_scope().unwrap();
+    let scope = Scope { readable: Some("key".into()), slot_generation: 1, ..scope };
+    let page = fixture.read_page(Access::Writer { origin: ORIGIN, slot, scope }, start, false)?;
+    Some(page.state?.snapshot.sequence.0)
+}
+
+/// Slots 0 and 1 have `generation` in the upload, and slot 0 has written all its entries.
+fn create_reset_upload(
+    delegation: u64,
+    range: (EntryIndex, EntryIndex),
+    generation: SlotGeneration,
+) -> ChunkUpload {
+    let mut upload = create_upload(delegation, range, b"");
+    (0..2).for_each(|slot| upload.chunk.slot_generations.raise_generation(slot, generation));
+    upload
+}
+
+#[test]
+fn a_new_player_starts_at_its_first_transaction_or_the_last_committed_state() {
+    let mut fixture = Fixture::new();
+    for (range, generation) in [((0, 0), 0), ((0, 3), 0), ((3, 5), 1)] {
+        fixture.store_upload(create_reset_upload(1, range, generation));
+    }
+    fixture.apply_change(describe_delegation(1, 8, Phase::Active));
+    let starts = [RecordingStart::Beginning, RecordingStart::Latest, RecordingStart::After(2)];
+    // State 5 precedes a gap, in which the owner may have replaced the previous player's records.
+    assert_eq!(starts.map(|start| find_start_index(&fixture, 1, start)), [None; 3]);
+    fixture.store_upload(create_reset_upload(1, (5, 8), 1));
+    assert_eq!(starts.map(|start| find_start_index(&fixture, 1, start)), [Some(8); 3]);
+    assert_eq!(starts.map(|start| find_start_index(&fixture, 0, start)), [3, 8, 3].map(Some));
+}
+
+#[test]
+fn a_reset_without_a_committed_entry_counts_only_if_the_next_delegation_has_it() {
+    for (next_generation, expected_index) in [(0, 6), (1, 3)] {
+        let mut fixture = Fixture::new();
+        for (delegation, range, generation) in [
+            (1, (0, 0), 0),
+            (1, (0, 3), 0),
+            (1, (3, 5), 1),
+            (2, (3, 6), next_generation),
+            (2, (6, 8), 1),
+        ] {
+            fixture.store_upload(create_reset_upload(delegation, range, generation));
+        }
+        fixture.apply_change(describe_delegation(1, 3, Phase::Reverted));
+        fixture.apply_change(describe_delegation(2, 8, Phase::Active));
+        assert_eq!(find_start_index(&fixture, 0, RecordingStart::Beginning), Some(expected_index));
+    }
+}

@@ -315,19 +315,37 @@ fn follow_restore(batch: &mut Batch<'_>, state: &State) -> io::Result<()> {
                     (Phase::Active, None, None);
                 merge_lineage(origin, recording, state);
             }
-            // The restored chain repeats the generations of the resets that it has lost.
-            let terms = recording.description.as_ref().map(|description| &description.terms);
-            let kept = Vec::from_iter(
-                terms.iter().flat_map(|terms| terms.slot_generations.iterate_generations()),
-            );
-            for segment in &mut recording.segments {
-                segment
-                    .resets
-                    .retain(|reset| kept.iter().any(|kept| kept.0 == reset.0 && kept.1 >= reset.1));
-            }
-            Ok(())
+            remove_lost_resets(batch, origin, recording)
         })?;
     }
     (batch.header.chain_id, batch.header.height) = (state.get_chain_id(), backup_height);
+    Ok(())
+}
+
+/// The restored chain repeats the generations of the resets that it has lost. Such a reset has also
+/// replaced its slot's previous one in the catalog, so that is read from the chunks again.
+fn remove_lost_resets(
+    batch: &Batch<'_>,
+    origin: DelegationNumber,
+    recording: &mut Recording,
+) -> io::Result<()> {
+    let Some(description) = &recording.description else { return Ok(()) };
+    let kept = &description.terms.slot_generations;
+    for segment in &mut recording.segments {
+        let old_count = segment.resets.len();
+        segment.resets.retain(|&(slot, generation, _)| generation <= kept.get_generation(slot));
+        if segment.resets.len() == old_count {
+            continue;
+        }
+        for kind in [ChunkKind::State, ChunkKind::Entries] {
+            let id = ((origin, segment.number), kind);
+            for stored in batch.view.iterate_chunks(id, 0..=EntryIndex::MAX) {
+                let (chunk, _) = stored?;
+                if chunk.slot_generations.find_raised_slots(kept) == 0 {
+                    segment.record_resets(&chunk);
+                }
+            }
+        }
+    }
     Ok(())
 }

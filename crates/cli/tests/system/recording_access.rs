@@ -89,14 +89,16 @@ fn a_filtered_token_reads_its_records_and_inputs_since_its_slots_reset() {
         let observer = anonymous.with_token(game.issue_observer_token(TIMEOUT)?)?;
         assert_eq!(read_frames(&observer, "race").await?, all);
 
+        // The state at the reset has only the previous player's values, so it is not served.
         game.reset_slot(1, None).await?;
+        anonymous.join(&tokens[0]).await?.call(b"roll").await?.committed().await?;
         let token = issue_token(&game, 1, "bob")?;
         anonymous.join(&token).await?.call(b"roll").await?.committed().await?;
         assert_eq!(get_error_code(read_frames(&old_holder, "race").await), "unauthorized");
         let (reset_position, all) = (all.len() - 1, read_frames(client, "race").await?);
         check_bob(
             &read_frames(&anonymous.with_token(&token)?, "race").await?,
-            &all[reset_position..],
+            &all[reset_position + 1..],
         );
 
         let (origin, height) = (game.get_number(), client.get_height().await?);
