@@ -119,6 +119,8 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
+- Bug 374 and the `--phase 0.7` of bug 61's case have no expected-failure test. The simulator's excuse for slow blocks does not require `FINAL_UPLOAD_TIME`.
+- The warm backup of the benchmark `day` reads only its first 3 GiB again. `leasehold-large-state` tolerates a stall of 300 s.
 - Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB.
 
 - The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.

@@ -45,13 +45,16 @@ copy_last_principals() {
     # The release can run another chain than this directory names, if a restore was never installed.
     running_chain_id=$(run_kubectl get configmap "$release-ledger" --output 'jsonpath={.data.profile\.toml}' |
         sed -n 's/^chain_id = "\(.*\)"/\1/p')
-    for pod in $(run_kubectl get pods --output name --selector "$selector,app.kubernetes.io/component in (ledger,archive)"); do
+    pods=$(run_kubectl get pods --output name --selector "$selector,app.kubernetes.io/component in (ledger,archive)")
+    [ -z "$pods" ] || [ -n "$running_chain_id" ] || has_all_copies=false
+    for pod in $pods; do
         copy=$directory/${pod#pod/}-$running_chain_id.toml
         if ! principals=$(run_kubectl exec "${pod#pod/}" -- leasehold ledger --print-principals); then
             echo "cannot copy the last principals of $pod, so a restore may miss a withdrawal" >&2
             has_all_copies=false
         elif [ -n "$principals" ]; then
-            printf '%s\n' "$principals" >"$copy.new" && sync "$copy.new" && mv "$copy.new" "$copy"
+            printf '%s\n' "$principals" >"$copy.new" && sync "$copy.new" && mv "$copy.new" "$copy" ||
+                has_all_copies=false
         fi
     done
 }

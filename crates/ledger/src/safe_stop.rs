@@ -82,7 +82,10 @@ impl SafeStop {
             let is_safe = match (self.node.get_config().is_archive(), statuses.len()) {
                 (true, 1) => !is_needed_by_drain(),
                 // The last archive stays for as long as blocks can follow.
-                (true, _) => has_lost_ledger || can_stop_archive(self.position, &statuses),
+                (true, _) => {
+                    (has_lost_ledger && !last_stops.contains(&Some(false)))
+                        || can_stop_archive(self.position, &statuses)
+                }
                 (false, _) => match decide_voter_stop(self.position, &statuses, &last_stops) {
                     StopDecision::Wait => false,
                     StopDecision::Stop => true,

@@ -114,7 +114,7 @@ class Driver:
 
     def finish_closing(self) -> None:
         """Frees the native client after `close`. The caller has interrupted no other method."""
-        if (reason := self._close_reason) is None or self._is_stopped:
+        if (reason := self._close_reason) is None or self._is_stopped or self.loop.is_closed():
             return
         self._is_stopped = True
         # The refusal of this call wakes the thread.
