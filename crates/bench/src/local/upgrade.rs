@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use leasehold_cluster::{Cluster, NodeId};
+use leasehold_protocol::LeaseId;
 use leasehold_protocol::limits::VOTER_COUNT;
 
 use crate::clock::SECOND;
@@ -44,8 +45,11 @@ impl Upgrade {
         for node in ledgers.chain(cluster.list_executors()).chain(cluster.list_relays()) {
             let name = node.to_string();
             self.run_command(cluster, &["status", "--wait-until-safe", &name, "--timeout", "1m"])?;
+            let old_leases = list_leases(cluster, node)?;
             restart_node(node)?;
-            while !is_ready(cluster, node) && run.sleep_until(run.clock.read() + SECOND / 10) {}
+            while !is_ready(cluster, node, &old_leases)
+                && run.sleep_until(run.clock.read() + SECOND / 10)
+            {}
             ensure!(run.clock.read() < window.end, "the window ended at the restart of {node}");
         }
         self.run_command(cluster, &["upgrade", "finalize"])?;
@@ -63,11 +67,18 @@ impl Upgrade {
     }
 }
 
-fn is_ready(cluster: &Cluster, node: NodeId) -> bool {
+fn list_leases(cluster: &Cluster, node: NodeId) -> Result<Vec<LeaseId>> {
+    let NodeId::Executor(_) = node else { return Ok(Vec::new()) };
+    let leases = cluster.list_leases(NodeId::Ledger(0))?.into_iter();
+    Ok(leases.filter(|lease| lease.executor == node.to_string()).map(|lease| lease.id).collect())
+}
+
+fn is_ready(cluster: &Cluster, node: NodeId, old_leases: &[LeaseId]) -> bool {
     match node {
-        // A drained executor has given up its earlier lease.
-        NodeId::Executor(_) => (cluster.list_leases(NodeId::Ledger(0)))
-            .is_ok_and(|leases| leases.iter().any(|lease| lease.executor == node.to_string())),
+        // A lease can outlast its process, and would keep the finalization waiting.
+        NodeId::Executor(_) => list_leases(cluster, node).is_ok_and(|leases| {
+            !leases.is_empty() && leases.iter().all(|id| !old_leases.contains(id))
+        }),
         NodeId::Relay(_) => cluster.get_relay_status(node).is_ok(),
         _ => true,
     }
