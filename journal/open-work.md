@@ -76,6 +76,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Leads
 
+- Bug 375: wasmtime allocates its signal stack at the first call, and panics if that fails. `Engine::tls_eager_initialize` at the executor's start should prevent it. Two cases showed it under a limit of 340 MiB, once the binary had grown to 72 MB.
 - `trusted_proxies` calls `"10.0.0.5"` an invalid address instead of asking for a prefix length, and accepts `0.0.0.0/0`. The generated nginx configuration listens on IPv4 only. The chart renders `max_history_bytes: 1e19` as a negative number.
 - Bug 350's fix in C# has no test. The forwarding of listings (bug 354) is untested over TLS and at its limits.
 - HTTP watches that are over two blocks behind each encode their own event, so 400 unread ones can exhaust the budget of events. `watches_that_are_not_read_cost_no_other_client_a_response` failed that way once, at a load average of 130.

@@ -4,6 +4,7 @@
 // 3. The primary is killed before its compilation has failed, and the standby is promoted.
 // 4. The replacement must fail with `program_rejected`, and the match must answer a call.
 // With --control no executor is killed.
+import { ADDRESS_SPACE_KIBIBYTES } from "../support/address-space.mjs";
 import {
   createVerdict,
   describeResult,
@@ -14,8 +15,6 @@ import {
 } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { assembleModule, createLargeBody } from "../support/modules.mjs";
-
-const ADDRESS_SPACE_KIBIBYTES = 340 * 1024;
 
 await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
   const cluster = await Cluster.create({ executorCount: 2 });

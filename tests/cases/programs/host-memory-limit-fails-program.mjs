@@ -2,12 +2,11 @@
 // One executor runs under a limit on address space (ulimit -v), as docs/programs.md allows, and its
 // compiler cannot allocate memory. The other executor compiles the same module. The match must move.
 // With --control the executor has no limit.
+import { ADDRESS_SPACE_KIBIBYTES } from "../support/address-space.mjs";
 import { TIMEOUT, isControl, runCase, waitUntil, withTimeout } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";
 import { getLatestDelegation } from "../support/delegations.mjs";
 import { assembleModule, createLargeBody } from "../support/modules.mjs";
-
-const ADDRESS_SPACE_MEBIBYTES = Number(process.env.ADDRESS_SPACE_MEBIBYTES ?? 340);
 
 await runCase({ ignoresRejections: true }, async () => {
   const cluster = await Cluster.start({ executorCount: 2 });
@@ -16,7 +15,7 @@ await runCase({ ignoresRejections: true }, async () => {
   await cluster.stopNode(limited, "SIGTERM");
   cluster.startNode(
     limited,
-    isControl ? [] : ["sh", "-c", `ulimit -v ${ADDRESS_SPACE_MEBIBYTES * 1024} && exec "$@"`, "sh"],
+    isControl ? [] : ["sh", "-c", `ulimit -v ${ADDRESS_SPACE_KIBIBYTES} && exec "$@"`, "sh"],
   );
   await waitUntil("the new lease", 30_000, async () =>
     (await client.listLeases()).some(
