@@ -55,7 +55,7 @@ Beside 1,000 delegations that had grown from nothing to 512 KiB, a round of 65 s
 
 ## Results
 
-`docs/scheduling.md` has the 21 full-size cases, none of which reverted anything. A drain through a `tbf` queue of 500 ms in a network namespace, instead
+`docs/internals/scheduling.md` has the 21 full-size cases, none of which reverted anything. A drain through a `tbf` queue of 500 ms in a network namespace, instead
 of the proxy, gave the same times: 8.8 s and 3.6 s for 20,000 matches at 100 Mbit/s and 1 Gbit/s, and 14.4 s and 4.5 s for 300 of 512 KiB. The queue dropped
 no packet. 157 MB take 12.6 s at 100 Mbit/s, so the window keeps a slow link nearly full. Without a limit, the intake of at most 64 MiB per renewal is what
 bounds a burst, at about 60 MB/s per executor.

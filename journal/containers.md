@@ -14,7 +14,7 @@ A deployment needed SSH, systemd and a run of `init` for each executor. Eight th
 | Process 1 ignores a signal without a handler, so a voter that was loading would run for its grace period. | A handler that exits until tokio has installed its own. | |
 | `--per-core` pins two containers to one core. | One unpinned executor per pod, and no pinning under a CPU quota. | |
 | A Secret's default mode, 0644, is refused. | The chart mounts 0440. The refusal is right. | |
-| One address for players and standbys; source NAT | The [proxy](../docs/proxy.md)'s paths and `trusted_proxies`, and `externalTrafficPolicy: Local` | |
+| One address for players and standbys; source NAT | The [proxy](../docs/guides/proxy.md)'s paths and `trusted_proxies`, and `externalTrafficPolicy: Local` | |
 
 ## The test
 

@@ -11,7 +11,7 @@ position, removing one would change the index that the others have in their data
 
 ## The guide is the test
 
-`tests/operations/drill.sh` extracts the code blocks of `docs/operations.md` and runs them. Each host has its own network, mount and PID
+`tests/operations/drill.sh` extracts the code blocks of `docs/guides/operations.md` and runs them. Each host has its own network, mount and PID
 namespaces, `ssh` enters them, and a stand-in for `systemctl` runs the generated unit's command as its user. Real systemd is not
 exercised: the units are only checked with `systemd-analyze verify`.
 

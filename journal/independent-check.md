@@ -284,7 +284,7 @@ Earlier runs with the same checks:
   its healthy standby looks exactly like that, so one-way cuts get no such excuse. It also ignored reverts by an automatic revoke.
 - **The review of `0bc7b52`,** which made `payments` expect the refund of an overtaken join, found it sound. After `outcome_unknown` it accepts a charge or a refund,
   but requires that the wallet and the stake agree. That branch had no test, and now has one.
-- **Repeated joins at a match's end.** `docs/keys.md` promises `already_added` or `join_refunded` for a repetition after the end. Through a handle that has seen the end,
+- **Repeated joins at a match's end.** `docs/reference/keys.md` promises `already_added` or `join_refunded` for a repetition after the end. Through a handle that has seen the end,
   it gets `stale_delegation`. A repetition of a successful join got `outcome_unknown` 21 times in the two runs; the three cases examined in an earlier run overlapped the finish.
   None charged twice, but a caller who has only `outcome_unknown` cannot learn the result by repeating the call once its handle has ended.
 
@@ -380,7 +380,7 @@ So no automatic revoke takes effect once the executor has received `finish`, and
 but `docs/guarantees.md` has no such exception to P4.
 
 **The P3 failure is a mistake in the check, which has since been corrected.** Two delegations with `reassign` expired in a full block, and their successors
-started in the next. Two reads at the height of the expiry showed the old lock with its last committed sequence. `docs/delegations.md` says that reserved
+started in the next. Two reads at the height of the expiry showed the old lock with its last committed sequence. `docs/reference/delegations.md` says that reserved
 records stay locked, but `P3 whole checkpoints` expected no lock after a delegation's end.
 
 The new fault was not run against `6e359ec`, so it is not shown to detect the postponed revokes.

@@ -58,7 +58,7 @@ Reporting the sizes to the leader would defer only clients' transactions in that
 
 ## Results
 
-[The sizing page](../docs/quotas.md#measured) has the figures of a quiet 32-core machine, one run each. What it leaves out:
+[The sizing page](../docs/reference/quotas.md#measured) has the figures of a quiet 32-core machine, one run each. What it leaves out:
 
 - An earlier run at 60 million records had 1,500 starts a second, 1,470 with hand-backs, and 341 cold. Its reads were at 42,000 and 10,000 per core-second, against 50,004 and 11,500 in the second.
   Between them the benchmark began to wait for the first scrub, and the readers stopped sharing one mutex. Their shares of the gain are unknown.

@@ -1,6 +1,6 @@
 # Recordings
 
-A [recording](../docs/recordings.md) needs every committed transaction, but the ledger has only checkpoints, and no player, checkpoint or lease may wait for an archive.
+A [recording](../docs/reference/recordings.md) needs every committed transaction, but the ledger has only checkpoints, and no player, checkpoint or lease may wait for an archive.
 
 ## Design
 

@@ -1,7 +1,7 @@
 # Recovery after a revert
 
 A revert unlocked the records and discarded the applied state. Only the first has a deadline (P4), yet every timeout destroyed data.
-Now the last primary may commit its log afterwards, unless anything has used the records meanwhile. [The rules](../docs/delegations.md#recovery) are in the docs.
+Now the last primary may commit its log afterwards, unless anything has used the records meanwhile. [The rules](../docs/reference/delegations.md#recovery) are in the docs.
 
 | Decision | Reason |
 |---|---|

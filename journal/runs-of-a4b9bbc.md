@@ -4,7 +4,7 @@ This was the performance page of that release, with its failed and invalid runs.
 search of a form that is not Valkey's best, and the figure per core was for ticks without a guard or a transfer.
 
 Unless a section says otherwise, a figure is from `leasehold bench scenarios/NAME.toml --report FILE` on one 32-core AMD EPYC
-virtual machine, which runs the five ledger nodes, the executors and the load generator. [Benchmarks](../docs/benchmarks.md) defines each
+virtual machine, which runs the five ledger nodes, the executors and the load generator. [Benchmarks](../docs/reference/benchmarks.md) defines each
 figure. No run on this page had a violation or reverted a healthy match.
 
 The millisecond figures depend on the virtual machine's host. A "dedicated" machine has the highest CPU weight there. A "shared" one
@@ -132,7 +132,7 @@ of 8.9 and 12.9 ms. The third, and two runs on a shared machine, were invalid: t
 
 ## Separate machines
 
-Virtual machines with TLS, running `scenarios/distributed/` in the [distributed mode](../docs/benchmarks.md#existing-clusters-and-several-machines).
+Virtual machines with TLS, running `scenarios/distributed/` in the [distributed mode](../docs/reference/benchmarks.md#existing-clusters-and-several-machines).
 Their traffic passes through tunnels that use their own cores, and their processors differ by up to 2x. No run had a violation or a healthy
 revert. Just before each run, a bare TCP echo ran between all generators and executors, with the same connections and request rates. Its
 percentile is over all requests, like the ack's. The target for the ack is twice the echo.

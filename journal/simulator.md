@@ -1,6 +1,6 @@
 # The simulator
 
-`docs/simulator.md` says what it runs and checks. This is why, and what it found.
+`docs/internals/simulator.md` says what it runs and checks. This is why, and what it found.
 
 ## Transactions that mark themselves
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows docs/operations.md on hosts in network namespaces while matches are played and checked.
+# Follows docs/guides/operations.md on hosts in network namespaces while matches are played and checked.
 # The commands come from that page, so it cannot differ from what works.
 # Needs root, iproute2, curl, jq, openssl, prometheus and promtool.
 #

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Runs the sections of a page in docs/ on simulated hosts.
+# Runs the sections of a page in docs/guides/ on simulated hosts.
 
 drill_directory=$(dirname "$(realpath "$0")")
 host_count=0 guide_page=operations.md
@@ -32,7 +32,7 @@ extract_code() {
         $0 == "```" { in_block = 0 }
         in_block { print; found = 1 }
         in_section && $0 == fence { in_block = 1 }
-        END { exit !found }' "$drill_directory/../../docs/$guide_page"
+        END { exit !found }' "$drill_directory/../../docs/guides/$guide_page"
 }
 
 follow_section() {

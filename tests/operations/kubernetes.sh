@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Follows docs/kubernetes.md while matches are played and checked. The control plane is real, and
+# Follows docs/guides/kubernetes.md while matches are played and checked. The control plane is real, and
 # kubernetes/kubelet.mjs runs the pods from the image. It needs root for the namespaces, the built
 # TypeScript SDK, and a Prometheus that can discover pods, which Debian's cannot.
 #

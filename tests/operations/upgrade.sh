@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Deploys the previous release, and follows the upgrade sections of docs/operations.md to this one and
+# Deploys the previous release, and follows the upgrade sections of docs/guides/operations.md to this one and
 # to the next, while delegations hold uncommitted transactions. Archives and a relay join for the
 # second upgrade. Needs root, iproute2, curl, jq and the built TypeScript SDK.
 #

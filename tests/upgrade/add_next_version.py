@@ -1,7 +1,7 @@
 """Turns the source tree in the current directory into a next release, which only tests run.
 
 It changes a rule, a table, a feed event, a standby record and an SDK response in the ways that
-docs/architecture.md prescribes. The current release cannot decode any of them.
+docs/internals/architecture.md prescribes. The current release cannot decode any of them.
 """
 
 import re

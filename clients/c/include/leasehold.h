@@ -1,4 +1,4 @@
-// The C ABI of the Leasehold SDK. docs/c-sdk.md lists its methods and notices.
+// The C ABI of the Leasehold SDK. docs/reference/c-sdk.md lists its methods and notices.
 //
 // A pointer to an object must come from this library and not have been freed, a pointer with a length
 // must have that many readable bytes, and a string without a length must end with a zero. A function

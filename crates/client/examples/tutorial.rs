@@ -1,4 +1,4 @@
-//! The program of `docs/tutorial.md`: one match, from the entry fees to the payout.
+//! The program of `docs/guides/tutorial.md`: one match, from the entry fees to the payout.
 
 use std::time::Duration;
 

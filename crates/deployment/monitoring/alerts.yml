@@ -202,7 +202,7 @@ groups:
         annotations:
           summary: No relay admits spectators, because each is down or gets no blocks.
 
-      # docs/monitoring.md lists the resources. One that is switched off has the limit 0.
+      # docs/guides/monitoring.md lists the resources. One that is switched off has the limit 0.
       - record: leasehold:resource_use
         expr: leasehold_resource_usage / (leasehold_resource_limit > 0)
 

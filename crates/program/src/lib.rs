@@ -4,7 +4,7 @@
 //! `wasm32-unknown-unknown`. On any other target, `TestMatch` runs the same code in a unit test.
 //!
 //! Each call is one atomic transaction. Only the records outlive it: statics and the heap are
-//! reset. `docs/programs.md` has a tutorial, the limits and the ABI.
+//! reset. `docs/guides/programs.md` has a tutorial, the limits and the ABI.
 
 #[cfg(not(target_arch = "wasm32"))]
 #[path = "native.rs"]

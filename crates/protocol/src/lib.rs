@@ -1,7 +1,7 @@
 //! The contract between ledger nodes, executors and clients: types, limits and encodings.
 //!
 //! Serialized types use postcard, so the order of fields and variants is part of the format.
-//! `docs/architecture.md` says how a released one may grow.
+//! `docs/internals/architecture.md` says how a released one may grow.
 
 pub mod added_fields;
 mod block;

@@ -25,7 +25,7 @@ spread:
 # `persistentVolumeClaim: { claimName: NAME }`. Every voter and archive mounts it, read-only.
 firstStateVolume: {}
 
-# Each `settings` has keys of docs/configuration.md.
+# Each `settings` has keys of docs/reference/configuration.md.
 voters:
   # These sizes hold the default quotas. No CPU is limited, because throttling delays blocks.
   resources:

@@ -1,4 +1,4 @@
-// "A receipt exists: the transaction took effect" (docs/http-api.md, Writes).
+// "A receipt exists: the transaction took effect" (docs/reference/http-api.md, Writes).
 // Trigger: the write fails only because of the refund of the delegation that it abandons. With --control,
 // it fails for a balance that was too small from the start.
 import { readFileSync } from "node:fs";

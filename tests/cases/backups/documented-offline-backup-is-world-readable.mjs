@@ -1,4 +1,4 @@
-// Runs the commands of "Corrupt files" in docs/operations.md with the usual umask of 022, while a match has a private record.
+// Runs the commands of "Corrupt files" in docs/guides/operations.md with the usual umask of 022, while a match has a private record.
 // No other user of the administrator's machine may read the resulting backup (PRV-1).
 // --control uses `leasehold backup` instead.
 import fs from "node:fs";
@@ -16,7 +16,7 @@ await runCase(async () => {
   });
   const applied = await match.apply(new Transaction().put("match/1/secret/hand", "four aces"));
   await applied.committed;
-  const guide = fs.readFileSync(`${CHECKOUT}/docs/operations.md`, "utf8");
+  const guide = fs.readFileSync(`${CHECKOUT}/docs/guides/operations.md`, "utf8");
   const [, commands] = /## Corrupt files.*?```sh\n(.*?)```/s.exec(guide);
   await runCommand(isControl ? "leasehold backup last.backup" : `set -e\n${commands}`);
   await runCommand("grep -q 'four aces' last.backup");

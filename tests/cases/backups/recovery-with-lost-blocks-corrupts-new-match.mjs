@@ -1,7 +1,7 @@
 // Three voters lose their disks, and with them the blocks that started delegation 1. The executor still runs it.
 // No later match may get that number, or the executor commits one match's values to the other's records (P1, P2).
 // The voters must refuse to continue the chain, also without their `started/` markers. After the recovery of
-// "Corrupt files" in docs/operations.md, a read replica that had the lost blocks must serve again.
+// "Corrupt files" in docs/guides/operations.md, a read replica that had the lost blocks must serve again.
 // --control leaves the two intact voters running until the others fail, so that no block is lost.
 import { isControl, log, runCase, sleep, waitUntil } from "../support/case.mjs";
 import {

@@ -1,4 +1,4 @@
-// docs/operations.md "Restore": "Turn off or replace any host that `manage kill` cannot reach." With one executor
+// docs/guides/operations.md "Restore": "Turn off or replace any host that `manage kill` cannot reach." With one executor
 // host turned off, the section's `manage install` ends at that host, before any voter.
 // --control leaves that host on.
 import { isControl, runCase } from "../support/case.mjs";

@@ -1,4 +1,4 @@
-// docs/benchmarks.md, "What is checked". Records stay locked while they wait for a reassignment,
+// docs/reference/benchmarks.md, "What is checked". Records stay locked while they wait for a reassignment,
 // and `leasehold bench` reports each read of them as `wrong_read`. `--control` leaves out `reassign`.
 import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";

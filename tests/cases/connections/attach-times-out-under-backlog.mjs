@@ -1,4 +1,4 @@
-// A game server restarts as docs/rust-sdk.md describes, and attaches to each of its matches, while a round of
+// A game server restarts as docs/reference/rust-sdk.md describes, and attaches to each of its matches, while a round of
 // checkpoints takes about 45 s. Every attach must succeed. With --control the matches have small changes, so there is no backlog.
 import { randomBytes } from "node:crypto";
 import { Transaction, isControl, runCase } from "../support/case.mjs";

@@ -1,4 +1,4 @@
-// The retry delays in docs/connections.md (at most 4.8 s with jitter): a player's browser has no
+// The retry delays in docs/reference/connections.md (at most 4.8 s with jitter): a player's browser has no
 // network for `--seconds`. Its next transaction must apply within 6 s of the network's return.
 // `--browser` is firefox or chromium. `--control` uses Chromium.
 import {

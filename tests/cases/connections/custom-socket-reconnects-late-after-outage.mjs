@@ -1,4 +1,4 @@
-// The retry delays in docs/connections.md (at most 4.8 s with jitter): a page in Firefox has no network for 90 s.
+// The retry delays in docs/reference/connections.md (at most 4.8 s with jitter): a page in Firefox has no network for 90 s.
 // Its next transaction must apply within 6 s of the network's return.
 // Trigger: its client has `createSocket`. With --control it has the default.
 /* global Client -- Defined in the page. */

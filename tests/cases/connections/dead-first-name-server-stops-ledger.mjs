@@ -1,4 +1,4 @@
-// The voters are configured by host name, as docs/operations.md instructs. The first of two
+// The voters are configured by host name, as docs/guides/operations.md instructs. The first of two
 // name servers stops answering, so each lookup succeeds after 5 s. The network then drops all TCP packets
 // for 3 s. The ledger must run again afterwards. `--control` keeps the first name server running.
 // `--restart` restarts one follower instead of dropping packets.

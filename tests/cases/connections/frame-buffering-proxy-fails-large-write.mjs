@@ -1,4 +1,4 @@
-// A write of 180 kB takes 9 s on an uplink of 20 kB/s, which is above the minimum rate (docs/connections.md).
+// A write of 180 kB takes 9 s on an uplink of 20 kB/s, which is above the minimum rate (docs/reference/connections.md).
 // A proxy behind that link forwards only complete WebSocket frames, so the node reports no progress.
 // The write must complete. With --control the proxy forwards each byte at once.
 import { createConnection, createServer } from "node:net";

@@ -1,4 +1,4 @@
-// docs/http-api.md, Limits: a node closes a connection whose client accepts no byte for 10 s.
+// docs/reference/http-api.md, Limits: a node closes a connection whose client accepts no byte for 10 s.
 // A client reads a response of 5.6 MB at a steady 100 kB/s, and must get all of it. With --control it reads 1 MB/s.
 import { randomBytes } from "node:crypto";
 import { get } from "node:http";

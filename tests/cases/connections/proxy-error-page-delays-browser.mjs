@@ -1,4 +1,4 @@
-// The retry delays in docs/connections.md (at most 4.8 s with jitter): a page in Firefox cannot reach any node for 90 s.
+// The retry delays in docs/reference/connections.md (at most 4.8 s with jitter): a page in Firefox cannot reach any node for 90 s.
 // Its next transaction must apply within 6 s of their return. It takes 1.7 minutes.
 // Trigger: it uses a proxy of another origin, which answers with 502 meanwhile. With --control it has no proxy.
 import { runOutageCase } from "../support/browser-outage.mjs";

@@ -1,4 +1,4 @@
-// docs/http-api.md: a request with `Accept: text/event-stream` gets `overloaded` as a stream, because an EventSource stops
+// docs/reference/http-api.md: a request with `Accept: text/event-stream` gets `overloaded` as a stream, because an EventSource stops
 // for good after any status other than 200. Behind a trusted nginx, one address holds `max_connections_per_host` streams
 // and opens another, which must get 200. With --control, that one comes from a second address.
 import { once } from "node:events";

@@ -1,5 +1,5 @@
 // The hosts are IP addresses, and the ledger nodes get a
-// public certificate for a DNS name. docs/security.md: a client gets it "if the node has one for the requested name, and
+// public certificate for a DNS name. docs/reference/security.md: a client gets it "if the node has one for the requested name, and
 // otherwise that of its host". In the control the public certificate names the address too.
 import { isControl, runCase, sleep } from "../support/case.mjs";
 import { createTlsCluster, enablePublicCertificates, publishCertificate } from "../support/tls.mjs";

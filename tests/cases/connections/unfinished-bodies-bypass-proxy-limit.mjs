@@ -1,4 +1,4 @@
-// docs/proxy.md, Client addresses: a trusted proxy's connection counts against the client in X-Forwarded-For. nginx forwards
+// docs/guides/proxy.md, Client addresses: a trusted proxy's connection counts against the client in X-Forwarded-For. nginx forwards
 // request bodies unbuffered here, as HAProxy and Caddy do by default. One address starts 100 requests without finishing their
 // bodies. The voter must keep at most `max_connections_per_host` of them. With --control, they go to the voter directly.
 import { createConnection } from "node:net";

@@ -1,4 +1,4 @@
-// docs/connections.md, Slow links: "A request must arrive at 4 KiB/s or more, and a ledger transaction within 40 s".
+// docs/reference/connections.md, Slow links: "A request must arrive at 4 KiB/s or more, and a ledger transaction within 40 s".
 // A client with an uplink of 64 kbit/s writes 120 kB, which needs 17 s. The write must complete within 90 s.
 // With --control the uplink has 160 kbit/s.
 import { spawn } from "node:child_process";

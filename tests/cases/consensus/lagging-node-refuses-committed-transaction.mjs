@@ -1,4 +1,4 @@
-// docs/http-api.md (Writes, Errors): the bytes of a committed transaction, submitted again
+// docs/reference/http-api.md (Writes, Errors): the bytes of a committed transaction, submitted again
 // through any node, must get the receipt or a retryable error, and not a definitive refusal.
 // A follower is paused while the transaction commits, and gets the request when it continues.
 // Case 1: the signer's key was granted during a pause of about 2 s. Case 2: the pause lasts 55 s.

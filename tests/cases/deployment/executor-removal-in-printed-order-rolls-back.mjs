@@ -1,4 +1,4 @@
-// P5, docs/operations.md "Remove a read replica": for a removed executor host, `init` prints the withdrawal of `execute`
+// P5, docs/guides/operations.md "Remove a read replica": for a removed executor host, `init` prints the withdrawal of `execute`
 // before `manage remove`. In that order the executor cannot commit, and its delegations revert.
 // --control runs the printed commands in the reverse order.
 import fs from "node:fs";

@@ -1,5 +1,5 @@
 // After a power loss from which one voter's machine does not return, "Recover from an outage" says to
-// replace it. This runs the commands of "Replace a ledger machine under another name" from docs/operations.md.
+// replace it. This runs the commands of "Replace a ledger machine under another name" from docs/guides/operations.md.
 // Their loop waits for an executor, which needs the ledger, before any voter has learned the new name.
 // --control leaves out the power loss. --other-domain does too, and puts the new machine in another domain.
 import fs from "node:fs";
@@ -15,7 +15,7 @@ import {
 const usesOtherDomain = process.argv.includes("--other-domain");
 
 await runCase(async () => {
-  const guide = fs.readFileSync(`${CHECKOUT}/docs/operations.md`, "utf8");
+  const guide = fs.readFileSync(`${CHECKOUT}/docs/guides/operations.md`, "utf8");
   let [, commands] = /## Replace a ledger machine under another name[^]*?```sh\n([^]*?)```/.exec(
     guide,
   );

@@ -1,4 +1,4 @@
-// docs/typescript-sdk.md: "If `attach` fails with `outcome_unknown`, repeat the call." A proxy delays the first
+// docs/reference/typescript-sdk.md: "If `attach` fails with `outcome_unknown`, repeat the call." A proxy delays the first
 // call's bytes to the executor until the repetition has opened. The abandoned call must not fence the repetition.
 // --control discards the delayed bytes.
 import { once } from "node:events";

@@ -1,4 +1,4 @@
-// docs/command-line.md: the message of `stale_delegation` names the delegation's successor.
+// docs/reference/command-line.md: the message of `stale_delegation` names the delegation's successor.
 // Trigger: the commands `revoke` and `extend`. --control uses `apply`.
 import { createVerdict, isControl, runCase } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

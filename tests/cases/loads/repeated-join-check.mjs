@@ -1,4 +1,4 @@
-// docs/keys.md, Retries: a repeated join says what the first did, and only `outcome_unknown` leaves the effect open.
+// docs/reference/keys.md, Retries: a repeated join says what the first did, and only `outcome_unknown` leaves the effect open.
 // Each match repeats a successful join while it finishes, and again after the end. --control finishes afterwards.
 import { Transaction, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

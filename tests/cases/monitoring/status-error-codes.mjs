@@ -1,4 +1,4 @@
-// docs/command-line.md: a profile of another chain gives `chain_mismatch`, and `--wait-until-safe` fails only "after the timeout".
+// docs/reference/command-line.md: a profile of another chain gives `chain_mismatch`, and `--wait-until-safe` fails only "after the timeout".
 // `status` gives `unavailable` for the former, and ends after 2 s while no ledger node answers.
 // --control runs `get` instead.
 import { isControl, runCase } from "../support/case.mjs";

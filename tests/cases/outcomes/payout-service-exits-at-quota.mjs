@@ -1,4 +1,4 @@
-// docs/rust-sdk.md: the example payout service repeats its round after a refusal.
+// docs/reference/rust-sdk.md: the example payout service repeats its round after a refusal.
 // Trigger: its principal is at its quota for 4 s, so no new wallet fits. With --control it has room.
 import { spawn } from "node:child_process";
 import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";

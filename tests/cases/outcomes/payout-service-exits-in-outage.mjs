@@ -1,4 +1,4 @@
-// docs/rust-sdk.md: the documented payout service continues "after a refusal or an outage".
+// docs/reference/rust-sdk.md: the documented payout service continues "after a refusal or an outage".
 // The five voters are stopped with SIGTERM for 35 s while matches finish. With --control, for 5 s.
 import { spawn } from "node:child_process";
 import { resolve } from "node:path";

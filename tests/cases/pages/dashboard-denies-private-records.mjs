@@ -1,4 +1,4 @@
-// docs/dashboard.md: the dashboard must not state that a prefix has no record if its records are private.
+// docs/reference/dashboard.md: the dashboard must not state that a prefix has no record if its records are private.
 // With --control the record is public.
 import { launchBrowser } from "../../http/browser.js";
 import { Transaction, isControl, runCase } from "../support/case.mjs";

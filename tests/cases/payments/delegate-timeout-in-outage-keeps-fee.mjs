@@ -1,4 +1,4 @@
-// docs/payments.md: a delegate that times out abandons its match once the dead executor's lease has expired.
+// docs/reference/payments.md: a delegate that times out abandons its match once the dead executor's lease has expired.
 // Trigger: the ledger pauses for 8 s during that wait. With --control it runs.
 import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

@@ -1,4 +1,4 @@
-// A repeated `add_keys` gets `already_added` if one of its keys was released (KEY-7, "Retries" of docs/keys.md).
+// A repeated `add_keys` gets `already_added` if one of its keys was released (KEY-7, "Retries" of docs/reference/keys.md).
 // The repetition comes from a second handle that was open before the join, and the release is applied but not
 // yet committed. With --control it comes from the handle that made the join.
 import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";

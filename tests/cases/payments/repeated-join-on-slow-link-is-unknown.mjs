@@ -1,4 +1,4 @@
-// A repeated `add_keys` gets `already_added` if one of its keys was released (KEY-7, "Retries" of docs/keys.md).
+// A repeated `add_keys` gets `already_added` if one of its keys was released (KEY-7, "Retries" of docs/reference/keys.md).
 // The repetition comes from a second handle that was open before the join, and the release is applied but not yet
 // committed. That handle's round trip to the executor is 1 s, so another checkpoint commits before it has read the
 // state. With --control the repetition comes from the handle that made the join.

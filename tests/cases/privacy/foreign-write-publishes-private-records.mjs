@@ -1,4 +1,4 @@
-// docs/private-records.md: records "stay private through moves, failovers and reverts". Another principal may write only
+// docs/reference/private-records.md: records "stay private through moves, failovers and reverts". Another principal may write only
 // wallet/. It polls a write to a match's wallet while the executor dies. --control leaves out that write.
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";

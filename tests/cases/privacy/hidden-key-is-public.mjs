@@ -1,4 +1,4 @@
-// docs/delegations.md, Tokens: a key that a token's `readable` hides must not be public on the ledger. One is added by a
+// docs/reference/delegations.md, Tokens: a key that a token's `readable` hides must not be public on the ledger. One is added by a
 // second client of the owner, and one is created under a partly private prefix. --control has private prefixes
 // for both, instead of a list of the public keys.
 import { Transaction, isControl, runCase } from "../support/case.mjs";

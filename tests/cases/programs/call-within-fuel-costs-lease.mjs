@@ -1,5 +1,5 @@
 // A call within its fuel must not cost the executor's lease.
-// The chain has the highest max_call_fuel that docs/configuration.md allows. A program follows
+// The chain has the highest max_call_fuel that docs/reference/configuration.md allows. A program follows
 // pointers through its 7 MiB, at one unit of fuel per load. A match without a program on the same
 // executor must not be reverted. With --control the same instructions load one address.
 // The time of a load depends on the CPU's caches, so the script prints the CPU time of one call.

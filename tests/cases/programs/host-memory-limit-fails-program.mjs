@@ -1,5 +1,5 @@
 // "a host that cannot load it moves the match after five attempts, or leaves it resumable".
-// One executor runs under a limit on address space (ulimit -v), as docs/programs.md allows, and its
+// One executor runs under a limit on address space (ulimit -v), as docs/guides/programs.md allows, and its
 // compiler cannot allocate memory. The other executor compiles the same module. The match must move.
 // With --control the executor has no limit.
 import { ADDRESS_SPACE_KIBIBYTES } from "../support/address-space.mjs";

@@ -18,7 +18,7 @@ const KEY = "match/hand/1";
 const commitHand = async (game, hand) =>
   (await game.apply(new Transaction().put(KEY, hand))).committed;
 
-/** Follows docs/recordings.md. */
+/** Follows docs/reference/recordings.md. */
 async function restoreWithRecordings() {
   await runCommand(`deployment/manage kill ${ALL_NODES}`);
   await runCommand("leasehold restore monday.backup");

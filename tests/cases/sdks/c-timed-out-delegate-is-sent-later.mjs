@@ -1,4 +1,4 @@
-// After a timeout of `leasehold_call`, nothing more is sent for its ledger transaction (docs/c-sdk.md). A
+// After a timeout of `leasehold_call`, nothing more is sent for its ledger transaction (docs/reference/c-sdk.md). A
 // `delegate` with a fee times out while no voter runs, so nothing was sent. The voters return 3 s later,
 // and the wallet must keep its balance. With --control the call is a `write`.
 import { spawn } from "node:child_process";

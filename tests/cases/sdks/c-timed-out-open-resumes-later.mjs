@@ -1,4 +1,4 @@
-// A `delegate` that times out in `leasehold_call` sends nothing more (docs/payments.md, docs/c-sdk.md). The only
+// A `delegate` that times out in `leasehold_call` sends nothing more (docs/reference/payments.md, docs/reference/c-sdk.md). The only
 // executor is dead, so the call repeats a resume of its reverted delegation. The client is cut from the ledger
 // until after the timeout, and the executor restarts. The delegation must stay resumable, since it has no
 // handle. With --control the client is not cut.

@@ -1,6 +1,6 @@
 // A handle's `revoke` times out in `leasehold_call` while the voters are paused with its transaction unread.
 // Its error must have a `transaction_id`, and `resolve_transaction` must agree with the ledger
-// (docs/c-sdk.md). With --control the voters run, and the call has time to complete.
+// (docs/reference/c-sdk.md). With --control the voters run, and the call has time to complete.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
 import { once } from "node:events";

@@ -1,4 +1,4 @@
-// After a timeout of `leasehold_call`, nothing more is sent for its ledger transaction (docs/c-sdk.md). A
+// After a timeout of `leasehold_call`, nothing more is sent for its ledger transaction (docs/reference/c-sdk.md). A
 // handle's `revoke` times out while no voter runs, so nothing was sent. The voters return 3 s later, and
 // the delegation must be unchanged. With --control the call is an `extend`.
 import { spawn } from "node:child_process";

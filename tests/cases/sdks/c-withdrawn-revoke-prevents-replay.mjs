@@ -1,6 +1,6 @@
 // A handle has `replay`. The leader and the executor fail together, and a `revoke` that only that leader
 // received times out in `leasehold_call`. `resolve_transaction` proves that it had no effect, so the handle
-// must resume and replay its transaction (docs/rust-sdk.md, Replay). With --control there is no revoke.
+// must resume and replay its transaction (docs/reference/rust-sdk.md, Replay). With --control there is no revoke.
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
 import { compileProgram } from "../support/c-program.mjs";

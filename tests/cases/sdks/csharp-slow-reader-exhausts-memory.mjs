@@ -1,4 +1,4 @@
-// Updates are dropped beyond 64 MiB of unread ones (docs/csharp-sdk.md). Each of 60 records of 8 kB gets
+// Updates are dropped beyond 64 MiB of unread ones (docs/reference/csharp-sdk.md). Each of 60 records of 8 kB gets
 // one transaction per tick, and a C# subscriber reads only 2 events per tick. With --control it reads 60.
 import { compileAssembly } from "../support/dotnet.mjs";
 import { isControl, runCase, runProgram } from "../support/case.mjs";

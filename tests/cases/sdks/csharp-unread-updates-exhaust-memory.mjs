@@ -1,4 +1,4 @@
-// Updates are dropped beyond 64 MiB of unread ones (docs/rust-sdk.md). A C# subscriber uses only
+// Updates are dropped beyond 64 MiB of unread ones (docs/reference/rust-sdk.md). A C# subscriber uses only
 // `State` during 4,200 ticks, each of which changes 8 bytes of 50 records of 4 KiB. With --control it reads its events.
 import { compileAssembly } from "../support/dotnet.mjs";
 import { isControl, runCase, runProgram } from "../support/case.mjs";

@@ -1,4 +1,4 @@
-// docs/http-api.md: "A field without a value is `null`."
+// docs/reference/http-api.md: "A field without a value is `null`."
 // Trigger: a delegation without a program. With --control it has one.
 import { BUSY_PROGRAM } from "../support/busy-program.mjs";
 import { createVerdict, isControl, runCase } from "../support/case.mjs";

@@ -1,4 +1,4 @@
-// docs/command-line.md: an error in the options exits with status 2.
+// docs/reference/command-line.md: an error in the options exits with status 2.
 // Trigger: `put KEY` without a value. --control passes an unknown option instead.
 import { createVerdict, isControl, runCase } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

@@ -1,4 +1,4 @@
-// docs/payments.md: the client abandons the match of a cancelled `delegate` that nobody repeats within 15 s. Here the
+// docs/reference/payments.md: the client abandons the match of a cancelled `delegate` that nobody repeats within 15 s. Here the
 // TimeoutError also leaves `async with Client(...)`. After 40 s the fee must be back, and the record unlocked.
 // With --control, the client stays open.
 import { isControl, runCase } from "../support/case.mjs";

@@ -1,4 +1,4 @@
-// A method refuses an option that no method has (docs/typescript-sdk.md). A token's `transfer` rule calls
+// A method refuses an option that no method has (docs/reference/typescript-sdk.md). A token's `transfer` rule calls
 // its source's offset `offset`, and `Transaction.transfer` calls it `sourceOffset`. Given `offset`, the
 // transfer must not debit another integer. With --control the option is `sourceOffset`.
 import { Transaction, isControl, runCase, settle } from "../support/case.mjs";

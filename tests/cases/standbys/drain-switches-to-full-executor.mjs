@@ -1,4 +1,4 @@
-// `capacity` in docs/configuration.md. A drain switches a group to its standby although that
+// `capacity` in docs/reference/configuration.md. A drain switches a group to its standby although that
 // is full and another executor is empty. The standby then exceeds `capacity_bytes`, and refuses every
 // `add_keys`, also of the matches that it had before. `--control` uses matches without a standby.
 import { randomBytes } from "node:crypto";

@@ -1,5 +1,5 @@
 // Faulty memory changes another record on each of three voters, whose next snapshots then have wrong state hashes.
-// A write to those records starts a dispute. "Nodes that disagree" of docs/operations.md must end it, and lose
+// A write to those records starts a dispute. "Nodes that disagree" of docs/guides/operations.md must end it, and lose
 // no block. --control changes no memory.
 import { randomBytes } from "node:crypto";
 import {

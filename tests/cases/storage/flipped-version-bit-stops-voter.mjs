@@ -1,4 +1,4 @@
-// docs/operations.md, Corrupt files: a node sets unusable data aside at its start. One bit of the first byte of
+// docs/guides/operations.md, Corrupt files: a node sets unusable data aside at its start. One bit of the first byte of
 // `first-state-hash` is inverted. --control inverts a bit of the hash instead.
 import fs from "node:fs";
 import { isControl, runCase, waitUntil } from "../support/case.mjs";

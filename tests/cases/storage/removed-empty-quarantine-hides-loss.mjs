@@ -1,6 +1,6 @@
 // Three voters lose the synced end of their logs while the other two are down, so the ledger stays down, and each of the three
 // has an empty quarantine/. The operator removes those directories. `recovery-pending` must still record the loss, as
-// docs/operations.md says. --control keeps the directories.
+// docs/guides/operations.md says. --control keeps the directories.
 import fs from "node:fs";
 import {
   Transaction,

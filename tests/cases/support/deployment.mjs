@@ -55,7 +55,7 @@ export const destroyHost = (name) =>
   callHostFunction(`rm -rf hosts/${name}.example.net.destroyed; destroy_host ${name}.example.net`);
 export const selectBinary = (file) => runCommand(`ln -sfn ${file} bin/leasehold`);
 
-/** Follows "Set up" of docs/operations.md. `executors` maps a host's letter to the settings of its entry. */
+/** Follows "Set up" of docs/guides/operations.md. `executors` maps a host's letter to the settings of its entry. */
 export async function createDeployment({
   executors = { a: "cores = 1", b: "cores = 1" },
   header = "",
@@ -89,7 +89,7 @@ export async function createDeployment({
   await runCommand(`deployment/manage install ${ALL_NODES} && deployment/manage wait ${ALL_NODES}`);
 }
 
-/** Follows "Restore" of docs/operations.md, and returns the output of `leasehold restore`. */
+/** Follows "Restore" of docs/guides/operations.md, and returns the output of `leasehold restore`. */
 export async function restoreBackup(restoreArguments) {
   await runCommand(`deployment/manage kill ${ALL_NODES}`);
   const output = await runCommand(`leasehold restore ${restoreArguments}`);

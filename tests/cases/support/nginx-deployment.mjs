@@ -1,4 +1,4 @@
-/** Follows docs/proxy.md on simulated hosts: nginx runs the configuration that `leasehold init` writes. Needs openssl. */
+/** Follows docs/guides/proxy.md on simulated hosts: nginx runs the configuration that `leasehold init` writes. Needs openssl. */
 import fs from "node:fs";
 import { runShell, waitUntil } from "./case.mjs";
 import { createDeployment, runCommand, startHost, tryCommand } from "./deployment.mjs";

@@ -1,4 +1,4 @@
-// docs/rust-sdk.md, Handles: "A restarted server calls list_delegations and attaches to each".
+// docs/reference/rust-sdk.md, Handles: "A restarted server calls list_delegations and attaches to each".
 // The server lists over 1,024 delegations while an executor drains. With --control, none drains.
 import { Transaction, createVerdict, isControl, runCase, sleep } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

@@ -1,4 +1,4 @@
-// A mirror follows a prefix from its existing records, by the recipe of docs/history.md. It takes 20 s to store the first
+// A mirror follows a prefix from its existing records, by the recipe of docs/reference/history.md. It takes 20 s to store the first
 // of several pages, as it would for 2 million records, while a listed record is deleted and another is added.
 // It must end with the ledger's records. With --control it takes no time.
 import {

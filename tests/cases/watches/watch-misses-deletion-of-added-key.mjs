@@ -1,4 +1,4 @@
-// A watch has "the records whose value or lock changed" (docs/http-api.md).
+// A watch has "the records whose value or lock changed" (docs/reference/http-api.md).
 // A player joins a match with a potion, and one transaction then deletes the potion and raises the
 // health. A copy that is kept from a read and a watch, as that page describes, must equal a read.
 // With --control a checkpoint commits between the join and the transaction.

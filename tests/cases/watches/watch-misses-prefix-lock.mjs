@@ -1,4 +1,4 @@
-// docs/http-api.md, Event streams: a watch has "the records whose value or lock changed".
+// docs/reference/http-api.md, Event streams: a watch has "the records whose value or lock changed".
 // A match that owns a prefix deletes a record and finishes. With --control it lists the key instead.
 import { Transaction, createVerdict, isControl, runCase } from "../support/case.mjs";
 import { Cluster } from "../support/cluster.mjs";

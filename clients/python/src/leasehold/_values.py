@@ -9,7 +9,7 @@ from typing import Any, TypeAlias, TypeVar
 from . import _native as native
 
 Fields: TypeAlias = dict[str, Any]
-"""A map of the native library, with the names that docs/c-sdk.md lists."""
+"""A map of the native library, with the names that docs/reference/c-sdk.md lists."""
 
 Data: TypeAlias = bytes | bytearray | memoryview | str
 """Text is stored as UTF-8."""

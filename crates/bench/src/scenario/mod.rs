@@ -1,4 +1,4 @@
-//! The scenario file. `docs/benchmarks.md` describes each key.
+//! The scenario file. `docs/reference/benchmarks.md` describes each key.
 
 mod random_faults;
 mod trace;

@@ -249,7 +249,7 @@ async fn reloads_the_table_once_its_height_is_no_longer_retained() -> Result<()>
 async fn follows_the_marketplace_guide() -> Result<()> {
     const SEPARATOR: &str = "== next block\n";
     let (postgres, directory) = (Postgres::start().await?, tempfile::tempdir()?);
-    let guide = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/marketplace.md");
+    let guide = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/guides/marketplace.md");
     let mut script = "set -eo pipefail; trap 'kill $(jobs -p); wait' EXIT\n".to_owned();
     let (guide, mut expected_outputs) = (fs::read_to_string(guide)?, Vec::new());
     for block in guide.split("```").skip(1).step_by(2) {

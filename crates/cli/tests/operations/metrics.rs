@@ -1,4 +1,4 @@
-//! The alerts and docs/monitoring.md, against what real processes export.
+//! The alerts and docs/guides/monitoring.md, against what real processes export.
 
 use std::collections::BTreeSet;
 use std::process::Stdio;
@@ -12,7 +12,7 @@ use crate::dev::DevProcess;
 use crate::{BINARY, run_leasehold, wait_until};
 
 const ALERTS: &str = include_str!("../../../deployment/monitoring/alerts.yml");
-const GUIDE: &str = include_str!("../../../../docs/monitoring.md");
+const GUIDE: &str = include_str!("../../../../docs/guides/monitoring.md");
 /// They depend on the machine.
 const OPTIONAL_RESOURCES: [&str; 2] = ["cgroup_memory_bytes", "disk_inodes"];
 

@@ -26,7 +26,7 @@ deployment/manage() {
 
 /// Returns the arguments of each call of `manage`.
 fn run_procedure(is_outage: bool) -> Result<Vec<String>> {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/operations.md");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/guides/operations.md");
     let guide = fs::read_to_string(path)?;
     let (_, section) = guide.split_once(HEADING).context(HEADING)?;
     let commands = section.split("```").find_map(|part| part.strip_prefix("sh\n"));

@@ -33,7 +33,7 @@ fn quotes_only_code_from_the_examples() -> Result<()> {
     for entry in fs::read_dir(root.join("crates/client/examples"))? {
         examples += &remove_indentation(&fs::read_to_string(entry?.path())?);
     }
-    for page in ["docs/tutorial.md", "docs/rust-sdk.md"] {
+    for page in ["docs/guides/tutorial.md", "docs/reference/rust-sdk.md"] {
         let text = fs::read_to_string(root.join(page))?;
         let blocks: Vec<_> =
             text.split("```").filter_map(|part| part.strip_prefix("rust\n")).collect();

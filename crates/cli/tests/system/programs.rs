@@ -1,4 +1,4 @@
-//! The tutorial of `docs/programs.md`.
+//! The tutorial of `docs/guides/programs.md`.
 
 use crate::command_line::Cli;
 use crate::support::*;
@@ -8,7 +8,7 @@ const EXAMPLE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../program/exam
 #[test]
 fn the_tutorial_quotes_the_example() {
     let source = std::fs::read_to_string(format!("{EXAMPLE_PATH}.rs")).unwrap();
-    assert!(include_str!("../../../../docs/programs.md").contains(&source));
+    assert!(include_str!("../../../../docs/guides/programs.md").contains(&source));
 }
 
 #[test]

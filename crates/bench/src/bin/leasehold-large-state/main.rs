@@ -1,5 +1,5 @@
 //! Measures a local cluster with many records: starts, reads, disk writes, a restart, a catch-up, a
-//! backup and a restore. See `docs/benchmarks.md`.
+//! backup and a restore. See `docs/reference/benchmarks.md`.
 
 mod load;
 
