@@ -1,12 +1,13 @@
 # Journal
 
 Each file records one design decision: the problem, the options that were tried, their numbers, and what failed.
-Its numbers describe the commit that it names. The [manual](../README.md) describes today's product.
+Its numbers describe the commit that it names. The [manual](../docs/README.md) describes today's product.
 [`bugs/`](bugs) has the reports of bugs, named `bug-NUMBER-SUBJECT.md`.
 
 ## Open work and whole runs
 
 - [Open work](open-work.md)
+- [Detailed release notes](release-notes.md)
 - [The baseline](baseline.md)
 - [Long runs since `310bec8`](long-runs.md)
 - [The runs of release `a4b9bbc`](runs-of-a4b9bbc.md)
@@ -134,3 +135,28 @@ Its numbers describe the commit that it names. The [manual](../README.md) descri
 - [Fuzzing](fuzzing.md)
 - [A crash in safe code](guard-pages.md)
 - [The drivers, read against their libraries](library-review.md)
+
+## Details behind the manual's pages
+
+- [Architecture](details/architecture.md)
+- [Benchmarks](details/benchmarks.md)
+- [Configuration](details/configuration.md)
+- [Connections](details/connections.md)
+- [Delegations](details/delegations.md)
+- [The executor](details/executor.md)
+- [Guarantees](details/guarantees.md)
+- [HTTP API](details/http-api.md)
+- [Keys that enter and leave a match](details/keys.md)
+- [Checkpoint models](details/models.md)
+- [Operations](details/operations.md)
+- [Payments](details/payments.md)
+- [Performance](details/performance.md)
+- [Placement](details/placement.md)
+- [Private records](details/private-records.md)
+- [Programs](details/programs.md)
+- [Quotas](details/quotas.md)
+- [Rust SDK](details/rust-sdk.md)
+- [Scheduling](details/scheduling.md)
+- [Security](details/security.md)
+- [The simulator](details/simulator.md)
+- [Standbys](details/standby.md)

@@ -1,4 +1,4 @@
-// "Intake" in docs/internals/scheduling.md. An executor is paused for 1.5 s during a burst of new
+// "Intake" in journal/details/scheduling.md. An executor is paused for 1.5 s during a burst of new
 // matches, so its standby takes them over. The ledger counts their bytes toward the executor's intake, and the
 // executor never does. It stays idle and `serving`, but gets no new delegation or resume until it restarts.
 // `--control` pauses it after the burst instead.

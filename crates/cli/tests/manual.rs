@@ -1,4 +1,4 @@
-//! Checks the relative links of the manual, and that the two indexes are complete.
+//! Checks the links of the manual, its two indexes, and the upgrade steps of the changelog.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -82,4 +82,20 @@ fn lists_every_page_in_an_index() {
             assert!(is_listed || is_bug_report || page == index, "{index:?} lacks {page:?}");
         }
     }
+}
+
+/// Returns the lines of the first `sh` block after `heading`.
+fn read_commands(relative_path: &str, heading: &str) -> Vec<String> {
+    let text = fs::read_to_string(resolve_path(relative_path)).expect("the page is UTF-8");
+    let (_, section) = text.split_once(heading).expect("the page has the heading");
+    let lines = section.lines().map(str::trim).skip_while(|line| *line != "```sh").skip(1);
+    lines.take_while(|line| *line != "```").map(str::to_owned).collect()
+}
+
+/// `tests/operations/upgrade.sh` runs the guide's commands on a cluster of 0.1.0.
+#[test]
+fn gives_the_tested_upgrade_commands_in_the_changelog() {
+    let expected = read_commands("docs/guides/operations.md", "## Upgrade a stopped cluster");
+    assert!(!expected.is_empty());
+    assert_eq!(read_commands("CHANGELOG.md", "### Upgrade from 0.1.0"), expected);
 }
