@@ -15,7 +15,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - On a strict budget, a mass revoke among many served matches with alternating numbers, or its withdrawal, costs a write per match of the smaller set (bug 172).
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.
 - Under congestion without loss a match can still pause for 4 to 7 s, probably because a refused transaction is uploaded again behind those of other matches. A handle that gets no ack at all is limited only by `buffer_bytes`.
-- The live rules of `ledger-state` have branches for old blocks, and the executor's engine has four import cycles.
+- The live rules of `ledger-state` have branches for old blocks.
 
 ## Upgrades
 

@@ -6,9 +6,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    self as protocol, Answer, Assignment, Body, Budget, Consistency, DelegationInfo,
-    DelegationNumber, Effect, Height, LeaseId, Placement, PublicKey, Query, SigningKey, Time,
-    UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
+    self as protocol, Answer, Body, Budget, Consistency, DelegationNumber, Effect, Height, LeaseId,
+    Placement, PublicKey, Query, SigningKey, Time, UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
 };
 use rustc_hash::FxHashMap;
 
@@ -17,6 +16,7 @@ use crate::delegate_queue::{DelegateQueue, DelegateRequest};
 use crate::environment::Environment;
 use crate::executors::Executors;
 use crate::ledger::Ledger;
+use crate::responses::{Member, Response};
 use crate::{CallKind, Credential, Error, HandleId, ReadOptions, Reply, RequestOptions, Result};
 
 /// Small enough that handling one answer does not delay other handles' acknowledgements.
@@ -26,8 +26,6 @@ const RESUME_SCHEDULE: Schedule =
 /// A placement's backoff is forgotten after this long without a refusal.
 const RESUME_BACKOFF_RETENTION: Duration = Duration::from_secs(5);
 
-/// A handle, and the delegation that it followed when it made the request.
-pub(crate) type Member = (HandleId, DelegationNumber);
 type SignedGroups<T> = FxHashMap<(PublicKey, T), (Arc<SigningKey>, Vec<Member>)>;
 
 /// Why the core sent a ledger request of its own.
@@ -43,20 +41,6 @@ pub(crate) enum Purpose {
     PlayerReport(Credential),
     /// The budget decides how these handles' unreachable lease is reported.
     Budget(Arc<SigningKey>, LeaseId, Vec<Member>),
-}
-
-/// One handle's share of a reply.
-#[allow(clippy::large_enum_variant, reason = "a response is handled at once and never stored")]
-pub(crate) enum Response {
-    Delegated(Result<Effect>),
-    /// `None` if the query failed.
-    Fetched(Option<(Height, Answer)>),
-    /// `None` if the query failed.
-    Polled(Option<(Height, Option<DelegationInfo>)>),
-    Resumed(Result<Assignment>),
-    RevokeFailed(Error),
-    /// The report named too many delegations for the budget. The next is shorter.
-    ReportTooLarge,
 }
 
 pub(crate) struct Batches {

@@ -12,7 +12,9 @@ use leasehold_protocol::{
 use slotmap::SlotMap;
 
 use crate::batches::{Batches, Purpose};
-use crate::environment::Environment;
+use crate::call::CallResult;
+use crate::context::Context;
+use crate::environment::{Environment, TICK_INTERVAL};
 use crate::executors::Executors;
 use crate::handle::Handle;
 use crate::ledger::{Ledger, Pool};
@@ -20,36 +22,13 @@ use crate::orphans::Orphans;
 use crate::relays::Relays;
 use crate::{
     Action, AddressScope, CallKind, ConnectionId, ConnectionState, Credential, Error, Event,
-    HandleOptions, ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap, Source,
-    Started, State, Target, TransactionBuffer, TransactionNumber,
+    HandleId, HandleOptions, ReadOptions, Reply, RequestOptions, Result, Rollback, SortedMap,
+    Source, Started, Target, TransactionBuffer, TransactionNumber,
 };
 
-/// The resolution of all timeouts. Normal progress never waits for a tick.
-pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A tick that is this late shows that the process was paused or starved, or that its host delays
 /// timers.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(500);
-
-slotmap::new_key_type! {
-    /// Identifies a handle until it is released. It is never reused.
-    pub struct HandleId;
-}
-
-/// The result of a call on a handle that no [`Event`] reports.
-#[derive(Clone, Debug)]
-pub enum CallResult {
-    /// The oldest pending [read](Core::request_read) gets no snapshot.
-    ReadFailed(Error),
-    /// `Ok` once the records are writable after [`Core::request_revoke`]. It holds false if the call
-    /// changed nothing on the ledger.
-    Revoked(Result<bool>),
-    /// The applied state after [`Core::request_resume`].
-    Resumed(Result<Arc<State>>),
-    /// After an error of [`Core::renew_token`], the handle has its previous token.
-    TokenRenewed(Result<()>),
-    /// The result of the oldest pending [message](Core::send_message).
-    MessageSent(Result<()>),
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct CoreConfig {
@@ -61,15 +40,6 @@ pub struct CoreConfig {
     pub connections_per_executor: usize,
     /// Must differ between clients, because transaction nonces and holder IDs derive from it.
     pub seed: [u8; 32],
-}
-
-/// Everything that a handle can act on.
-pub(crate) struct Context {
-    pub environment: Environment,
-    pub ledger: Ledger,
-    pub executors: Executors,
-    pub batches: Batches,
-    pub relays: Relays,
 }
 
 /// One client's state.

@@ -10,8 +10,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_BATCH_DELEGATES};
 use leasehold_protocol::{Delegate, Effect, SigningKey, Time};
 
-use crate::batches::{Member, Response};
-use crate::core::TICK_INTERVAL;
+use crate::environment::TICK_INTERVAL;
+use crate::responses::{Member, Response};
 use crate::{Error, HandleId, RequestOptions, Result};
 
 /// With this many unanswered requests, a backlog is assumed before a reply shows it.

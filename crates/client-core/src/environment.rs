@@ -1,6 +1,7 @@
 //! What every mechanism of the core shares: the time, the random numbers and the output queues.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::wire::RequestId;
@@ -11,6 +12,9 @@ use rand::rngs::StdRng;
 use crate::network::Network;
 use crate::owner_tokens::OwnerTokens;
 use crate::{CallResult, Credential, Event, HandleId, Reply, Result};
+
+/// The resolution of all timeouts. Normal progress never waits for a tick.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The ID of health probes and leader discovery. No other request has it.
 pub(crate) const PROBE_ID: RequestId = 0;

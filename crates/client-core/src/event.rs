@@ -11,6 +11,11 @@ use leasehold_protocol::{
 
 use crate::{Error, State};
 
+slotmap::new_key_type! {
+    /// Identifies a handle until it is released. It is never reused.
+    pub struct HandleId;
+}
+
 /// Counts the transactions that one handle accepted, from 1. A replay keeps the number.
 pub type TransactionNumber = u64;
 

@@ -9,7 +9,7 @@ use leasehold_protocol::wire::{
 use leasehold_protocol::{Error, Time};
 use smallvec::SmallVec;
 
-use crate::core::Context;
+use crate::context::Context;
 use crate::handle::Handle;
 use crate::ledger::Source;
 use crate::network::Frame;

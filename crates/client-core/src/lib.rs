@@ -6,8 +6,11 @@
 
 mod backoff;
 mod batches;
+mod call;
 mod changes;
+mod context;
 mod core;
+mod credential;
 mod delegate_queue;
 mod environment;
 mod error;
@@ -22,20 +25,24 @@ mod orphans;
 mod owner_tokens;
 mod recording;
 mod relays;
+mod reply;
+mod responses;
 mod sorted_map;
 mod state;
 mod transaction;
 
+pub use call::{CallKind, CallResult};
 pub use changes::{ChangeBatch, ChangeCursor};
+pub use credential::Credential;
 pub use error::*;
 pub use event::*;
-pub use handle::{CallKind, Credential, Source, Target, get_changed_keys, list_conflict_keys};
-pub use ledger::{Reply, Submitted};
+pub use handle::{Source, Target, get_changed_keys, list_conflict_keys};
 pub use network::{Action, AddressScope, ConnectionId, Peer};
 pub use options::*;
 pub use recording::{RecordingCursor, RecordingFrame};
+pub use reply::{Reply, Submitted};
 pub use sorted_map::SortedMap;
 pub use state::*;
 pub use transaction::*;
 
-pub use self::core::{CallResult, Core, CoreConfig, HandleId};
+pub use self::core::{Core, CoreConfig};

@@ -13,7 +13,7 @@ use leasehold_protocol::{
     SigningKey, Time, TransactionId, UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
 };
 
-use crate::core::Context;
+use crate::context::Context;
 use crate::delegate_queue::DelegateRequest;
 use crate::{Error, HandleId, ReadOptions, Reply, RequestOptions, Result, SortedMap};
 

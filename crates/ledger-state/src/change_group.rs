@@ -6,7 +6,7 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::effects::DelegationChange;
+use crate::logged_changes::DelegationChange;
 
 /// Sorting takes about as long as this many scans, so a node with few watches does not sort.
 const MAX_SCAN_COUNT: usize = 16;
@@ -76,8 +76,8 @@ mod tests {
     };
 
     use super::*;
-    use crate::effects::ChangedRecords;
     use crate::lineage::Lineage;
+    use crate::logged_changes::ChangedRecords;
 
     const MATCH_COUNT: usize = 500;
     const UNIT_COUNT: usize = 9;

@@ -16,9 +16,10 @@ use bytes::Bytes;
 use leasehold_protocol::{Change, ChangeCause, Continuation, DelegationNumber, PrincipalId};
 
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
 use crate::lineage::Lineage;
-use crate::records::{RecordReader, RecordView, unpack_version};
+use crate::logged_changes::ChangedRecords;
+use crate::packed_version::unpack_version;
+use crate::records::{RecordReader, RecordView};
 use crate::{BlockEffects, Listing, State, Viewer};
 
 /// The settled view before a block. No state has it, because checkpoints have replaced the values

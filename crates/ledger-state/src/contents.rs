@@ -11,7 +11,7 @@ use leasehold_protocol::{Height, RecordIndex, RecordSet};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::records::{PackedVersion, get_version_height};
+use crate::packed_version::{PackedVersion, get_version_height};
 
 /// Values stay packed up to this total, or up to this mean size. A `Delegate` thus copies at most
 /// 8 KiB of another delegation's values per write of its cost.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contents::Contents;
 use crate::lineage::Lineage;
-use crate::records::{PackedVersion, pack_version, unpack_version};
+use crate::packed_version::{PackedVersion, pack_version, unpack_version};
 use crate::store::{Digest, Row, compute_digest};
 
 /// The charge for a row, its index entries and its cleanup task, beyond its variable parts.

@@ -4,6 +4,7 @@ use leasehold_protocol::PrincipalInfo;
 
 use crate::State;
 use crate::generation::MAX_GENERATION;
+use crate::tables::executors::MAX_REGIONS;
 
 /// Each one that is in use costs an executor a compilation and an instance.
 pub(crate) const MAX_PROGRAMS_PER_PRINCIPAL: usize = 256;
@@ -11,7 +12,6 @@ pub(crate) const MAX_PROGRAMS_PER_PRINCIPAL: usize = 256;
 pub(crate) const MAX_PRINCIPAL_KEYS: usize = 2048;
 /// A write checks each key against each permission.
 pub(crate) const MAX_PERMISSIONS: usize = 256;
-pub(crate) const MAX_REGIONS: usize = 1024;
 
 /// Returns each limit's name, its use and its value. A principal's limit has the greatest use.
 pub fn list_fixed_limits(state: &State) -> [(&'static str, u64, u64); 6] {

@@ -4,7 +4,6 @@ use leasehold_protocol::{Error, Height, Parameters, PrincipalId, Quota, Usage, U
 
 use crate::State;
 use crate::store::{ByteMap, define_map_set, encode_tuple};
-use crate::tables::CHARGED_MAPS;
 
 /// They hold 500 million records of 64 bytes and a day of 100,000 five-minute matches: 73 GB.
 const DEFAULT_CHAIN_BYTES: u64 = 128 << 30;
@@ -135,13 +134,7 @@ impl State {
     /// The defaults of the parameters are part of every genesis hash, so this raises them instead.
     /// A chain that has run with a greater limit keeps it for the memory, which is what it counted.
     pub(crate) fn separate_memory_limits(&mut self) {
-        for map in CHARGED_MAPS.iter().copied().flatten() {
-            let entries = (map.select)(&mut self.maps).clone();
-            let measure_entries =
-                || entries.iterate_from(&[]).map(|(key, value)| (map.measure)(key, value));
-            self.add_charges(map.kind, measure_entries(), -1);
-            self.add_charges(self.get_memory_kind(map.kind), measure_entries(), 1);
-        }
+        self.recharge_memory_maps();
         let own_limits = self.principals.iterate_rows().filter_map(|info| {
             Some((LimitSubject::Principal(info.id), self.get_account(info.id).quota_bytes?))
         });

@@ -6,7 +6,6 @@
 use leasehold_protocol::limits::MAX_RECORDS;
 use leasehold_protocol::{Answer, Error, KeyList};
 
-use crate::query::clamp_limit;
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::store::StoreChange;
 use crate::{State, Viewer};
@@ -125,5 +124,12 @@ impl Listing {
         std::iter::from_fn(read_next)
             .skip_while(move |(key, _)| Some(key.as_ref()) == after)
             .take_while(|(key, _)| key.as_bytes().starts_with(self.prefix.as_bytes()))
+    }
+}
+
+pub(crate) fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {
+    match limit {
+        0 => Err(Error::Invalid("limit must not be 0".to_owned())),
+        _ => Ok(max.min(limit as usize)),
     }
 }

@@ -5,6 +5,7 @@ use leasehold_protocol::{
     Answer, DelegationNumber, Error, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
 
+use crate::listing::clamp_limit;
 use crate::{Listing, State, Viewer};
 
 /// The delegations or outcomes of one page.
@@ -139,12 +140,5 @@ impl State {
         };
         let row = self.find_principal(key).and_then(|id| self.principals.get_row(id.0.into()));
         Answer::Principals(row.map(|shared| shared.row.clone()).into_iter().collect())
-    }
-}
-
-pub(crate) fn clamp_limit(limit: u32, max: usize) -> Result<usize, Error> {
-    match limit {
-        0 => Err(Error::Invalid("limit must not be 0".to_owned())),
-        _ => Ok(max.min(limit as usize)),
     }
 }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use leasehold_protocol::{
     DelegationNumber, Height, KeyIdentity, KeyTable, PrincipalId, RecordId, RecordIndex,
-    RecordMetadata, RecordSet, Records, UsageKind, Version,
+    RecordMetadata, RecordSet, Records, UsageKind,
 };
 use smallvec::SmallVec;
 
 use crate::State;
 use crate::delegation::Delegation;
+use crate::packed_version::{PackedVersion, pack_version, unpack_version};
 use crate::payments::HeldAmounts;
 use crate::store::{
     Entry, LayeredCursor, LayeredMap, RecordStore, SharedPage, StoredMaps, TableTotals,
@@ -78,27 +79,6 @@ const TAG_CHARGED_VALUE: u8 = 2;
 const NO_POSITION: u16 = u16::MAX;
 /// What a record costs beyond its key and value: its header, and its share of a page.
 const RECORD_OVERHEAD_BYTES: u64 = 32;
-/// The remaining 40 bits of a version hold 13,000 years of heights.
-const INDEX_BITS: u32 = 24;
-pub const MAX_BLOCK_TRANSACTIONS: u32 = 1 << INDEX_BITS;
-
-pub type PackedVersion = [u8; 8];
-
-pub fn pack_version(height: Height, index: u32) -> PackedVersion {
-    (height.0 << INDEX_BITS | u64::from(index)).to_le_bytes()
-}
-
-pub fn unpack_version(version: &PackedVersion) -> Version {
-    let bits = u64::from_le_bytes(*version);
-    Version::Ledger {
-        height: Height(bits >> INDEX_BITS),
-        index: bits as u32 % MAX_BLOCK_TRANSACTIONS,
-    }
-}
-
-pub fn get_version_height(version: &PackedVersion) -> Height {
-    Height(u64::from_le_bytes(*version) >> INDEX_BITS)
-}
 
 /// What precedes the value in an entry.
 type EntryHeader = SmallVec<[u8; 16]>;

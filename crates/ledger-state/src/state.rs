@@ -85,10 +85,6 @@ impl Header {
     }
 }
 
-pub(crate) fn encode_owner(owner: PrincipalId) -> [u8; 4] {
-    owner.0.to_be_bytes()
-}
-
 /// A live lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
@@ -199,11 +195,6 @@ impl State {
 
     pub fn get_parameters(&self) -> &Parameters {
         &self.header.parameters
-    }
-
-    /// Takes constant time.
-    pub fn get_hash(&self) -> StateHash {
-        crate::snapshot::Layout::new(self).compute_hash(self)
     }
 
     /// Returns the hash by which other files and nodes know a genesis or a loaded backup. It is

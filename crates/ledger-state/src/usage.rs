@@ -12,7 +12,6 @@ use crate::State;
 use crate::delegation::Delegation;
 use crate::limits::LimitSubject;
 use crate::store::{ByteMap, SharedRow, StoredTable, define_map_set, encode_tuple};
-use crate::tables::{CHARGED_MAPS, CHARGED_TABLES, Maps};
 
 /// What a retained entry costs beyond its key and value: its cleanup task, its index entry, and
 /// their share of partly filled pages.
@@ -36,7 +35,7 @@ pub(crate) struct Account {
 pub(crate) struct ChargedMap {
     /// See [`State::get_memory_kind`].
     pub kind: UsageKind,
-    pub select: fn(&mut Maps) -> &mut ByteMap,
+    pub select: fn(&mut State) -> &mut ByteMap,
     /// Takes a key and its value.
     pub measure: fn(&[u8], &[u8]) -> Charge,
 }
@@ -107,39 +106,6 @@ impl State {
         }
     }
 
-    /// Returns this state with its usage counted anew, in time proportional to its size. Only a
-    /// state that was not built by executing blocks differs from the result.
-    #[must_use]
-    pub fn recount_usage(&self) -> Self {
-        let (mut state, mut maps) = (self.clone(), self.maps.clone());
-        state.header.usage = Usage::default();
-        for [id] in
-            self.maps.accounts.accounts.iterate_tuples(&[]).take_while(|&[id]| id != u64::MAX)
-        {
-            state.update_account(PrincipalId(id as u32), |account| {
-                *account = Account { quota_bytes: account.quota_bytes, ..Account::default() };
-            });
-        }
-        state.add_charges(UsageKind::Records, self.maps.records.iterate_charges(), 1);
-        for map in CHARGED_MAPS.iter().copied().flatten() {
-            let entries = (map.select)(&mut maps).iterate_from(&[]);
-            let charges = entries.map(|(key, value)| (map.measure)(key, value));
-            state.add_charges(self.get_memory_kind(map.kind), charges, 1);
-        }
-        for ChargedTable { kind, table, measure } in CHARGED_TABLES {
-            let entries = self.maps.records.get_tables().iterate_entries(*table, &[], &[]);
-            state.add_charges(
-                *kind,
-                entries.map(|(key, entry)| measure(&key, entry.get_value())),
-                1,
-            );
-        }
-        for row in self.delegations.iterate_rows() {
-            state.charge_row(row.lineage.owner, RowCharge::default(), row.into());
-        }
-        state
-    }
-
     pub(crate) fn insert_charged(&mut self, map: &ChargedMap, key: &[u8], value: &impl Serialize) {
         self.set_charged_entry(map, key, Some(&encode_value(value)));
     }
@@ -185,7 +151,7 @@ impl State {
         key_prefix: &[u8],
         max_count: usize,
     ) -> usize {
-        let entries = (map.select)(&mut self.maps).iterate_from(key_prefix);
+        let entries = (map.select)(self).iterate_from(key_prefix);
         let keys = entries.map_while(|(key, _)| key.starts_with(key_prefix).then(|| key.to_vec()));
         let keys: Vec<_> = keys.take(max_count).collect();
         keys.iter().for_each(|key| self.remove_charged(map, key));
@@ -208,7 +174,7 @@ impl State {
     }
 
     fn set_charged_entry(&mut self, map: &ChargedMap, key: &[u8], value: Option<&[u8]>) {
-        let entries = (map.select)(&mut self.maps);
+        let entries = (map.select)(self);
         let old = entries.get_value(key).map(|value| (map.measure)(key, value));
         entries.set_values([(key, value.map(|value| ([], value)))]);
         let kind = self.get_memory_kind(map.kind);
@@ -265,4 +231,8 @@ impl State {
     pub(crate) fn get_account(&self, id: PrincipalId) -> Account {
         self.maps.accounts.accounts.get_decoded(&encode_tuple(&[id.0.into()])).unwrap_or_default()
     }
+}
+
+pub(crate) fn encode_owner(owner: PrincipalId) -> [u8; 4] {
+    owner.0.to_be_bytes()
 }

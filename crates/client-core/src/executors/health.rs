@@ -11,7 +11,7 @@ use std::time::Duration;
 use leasehold_protocol::Time;
 use leasehold_protocol::limits::HEARTBEAT_INTERVAL;
 
-use crate::core::TICK_INTERVAL;
+use crate::environment::TICK_INTERVAL;
 
 /// Two heartbeats are missing.
 pub(super) const STALL_DELAY: Duration = Duration::from_millis(1250);

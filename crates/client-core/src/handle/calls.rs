@@ -9,13 +9,8 @@ use std::collections::VecDeque;
 use leasehold_protocol::DelegationNumber;
 
 use super::requests::PollNumber;
+use crate::call::CallKind;
 use crate::{CallResult, Error};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CallKind {
-    Revoke,
-    Resume,
-}
 
 pub(super) struct Call {
     pub kind: CallKind,
@@ -44,15 +39,6 @@ pub(super) struct Calls {
     pub is_revoke_uncertain: bool,
     /// The `request_count` of the last cancelled call.
     pub cancelled_request_count: u32,
-}
-
-impl CallKind {
-    fn to_failure(self, error: Error) -> CallResult {
-        match self {
-            Self::Revoke => CallResult::Revoked(Err(error)),
-            Self::Resume => CallResult::Resumed(Err(error)),
-        }
-    }
 }
 
 impl Call {

@@ -7,7 +7,7 @@ use leasehold_protocol::wire::{ExecutorRequest, UPDATE_WINDOW};
 
 use super::backlog::BacklogMeter;
 use super::pipeline::Pipeline;
-use crate::core::Context;
+use crate::context::Context;
 use crate::executors::{ChannelAddress, Condition, Executors};
 
 /// A channel starts on its backlog with this window. Thousands of handles recover together, and

@@ -14,7 +14,7 @@ use super::lifecycle::{get_changed_keys, get_continuation, list_conflict_keys};
 use super::outcomes::Recovery;
 use super::requests::{Confirmation, Request};
 use super::{Admission, Handle, Phase, Startup, create_release_error};
-use crate::core::Context;
+use crate::context::Context;
 use crate::executors::{Condition, Reachability};
 use crate::{CallResult, Credential, Error};
 

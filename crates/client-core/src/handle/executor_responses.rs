@@ -12,7 +12,7 @@ use super::reads::Reader;
 use super::slot::EpochRelation;
 use super::{Admission, Handle, Phase, Startup};
 use crate::backoff::add_jitter;
-use crate::core::Context;
+use crate::context::Context;
 use crate::environment::Environment;
 use crate::{Event, State};
 

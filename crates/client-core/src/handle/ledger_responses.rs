@@ -14,9 +14,10 @@ use leasehold_protocol::{
 use super::channel::Channel;
 use super::lifecycle::{get_changed_keys, get_continuation, list_conflict_keys};
 use super::outcomes::{Recovery, ReplayBase};
-use super::{Admission, Credential, Handle, Phase, Startup};
-use crate::batches::Response;
-use crate::core::Context;
+use super::{Admission, Handle, Phase, Startup};
+use crate::context::Context;
+use crate::credential::Credential;
+use crate::responses::Response;
 use crate::{Conflict, Error, Event, Records, Result, State};
 
 impl Credential {

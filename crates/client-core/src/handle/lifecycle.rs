@@ -6,7 +6,7 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
-use super::calls::{CallKind, Calls};
+use super::calls::Calls;
 use super::channel::Channel;
 use super::group::KnownGroup;
 use super::outcomes::{Outcomes, Recovery};
@@ -16,10 +16,12 @@ use super::reads::Reads;
 use super::relayed::RelayLink;
 use super::requests::{Request, Requests};
 use super::slot::SlotHolder;
-use super::{Admission, Credential, Handle, Phase, Startup, Target};
-use crate::batches::Member;
-use crate::core::Context;
+use super::{Admission, Handle, Phase, Startup, Target};
+use crate::call::CallKind;
+use crate::context::Context;
+use crate::credential::Credential;
 use crate::delegate_queue::DelegateRequest;
+use crate::responses::Member;
 use crate::{ConnectionState, Error, Event, HandleId, HandleOptions};
 
 pub(super) fn get_continuation(info: &DelegationInfo) -> Option<&Continuation> {

@@ -5,7 +5,7 @@ use leasehold_protocol::wire::{ExecutorRequest, get_update_cost};
 use leasehold_protocol::{self as protocol, Recipients, SlotIndex, check_message_size};
 
 use super::{Handle, Phase};
-use crate::core::Context;
+use crate::context::Context;
 use crate::{CallResult, Error, Event, Result};
 
 /// Bounds the memory that messages take in the output of a stalled connection.

@@ -32,8 +32,6 @@ mod subscription;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-pub use calls::CallKind;
 use calls::Calls;
 use channel::{Channel, OpenChannel};
 use group::KnownGroup;
@@ -49,9 +47,10 @@ use requests::Requests;
 use slot::SlotHolder;
 pub use status::Source;
 
-use crate::core::Context;
+use crate::context::Context;
+use crate::credential::Credential;
 use crate::{
-    ConnectionState, Error, HandleOptions, Result, Rollback, Started, TransactionBuffer,
+    CallKind, ConnectionState, Error, HandleOptions, Result, Rollback, Started, TransactionBuffer,
     TransactionNumber,
 };
 
@@ -62,12 +61,6 @@ pub enum Target {
     /// This delegation or its latest successor.
     Latest(DelegationNumber),
     Exact(DelegationNumber),
-}
-
-#[derive(Clone, Debug)]
-pub enum Credential {
-    Owner(Arc<SigningKey>),
-    Token(Bytes),
 }
 
 /// Where the delegation is in its life cycle, as far as the handle knows.

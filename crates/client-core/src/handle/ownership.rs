@@ -6,14 +6,16 @@ use leasehold_protocol::{
     self as protocol, Assignment, Continuation, DelegationInfo, SigningKey, Time,
 };
 
-use super::calls::{Call, CallKind};
+use super::calls::Call;
 use super::lifecycle::get_continuation;
 use super::outcomes::Recovery;
 use super::reads::Reader;
 use super::recoverable::RESUME_REPEAT_DELAY;
 use super::requests::Request;
-use super::{Admission, Credential, Handle, Phase, Startup};
-use crate::core::Context;
+use super::{Admission, Handle, Phase, Startup};
+use crate::call::CallKind;
+use crate::context::Context;
+use crate::credential::Credential;
 use crate::{CallResult, Error, Result, State};
 
 impl Credential {

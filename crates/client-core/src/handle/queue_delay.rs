@@ -5,7 +5,7 @@ use std::time::Duration;
 use leasehold_protocol::{self as protocol, Time};
 
 use super::Handle;
-use crate::core::Context;
+use crate::context::Context;
 use crate::{Error, Event, TransactionNumber};
 
 /// The submission times of the transactions that have no answer yet.

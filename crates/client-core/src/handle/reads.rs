@@ -6,7 +6,7 @@ use leasehold_protocol::Error;
 
 use super::channel::OpenChannel;
 use super::requests::PollNumber;
-use crate::core::Context;
+use crate::context::Context;
 
 /// Reads that timed out stay pending until a channel opens.
 const MAX_PENDING_READS: usize = 1 << 14;

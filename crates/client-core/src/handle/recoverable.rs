@@ -12,7 +12,7 @@ use super::channel::Channel;
 use super::outcomes::Recovery;
 use super::{Handle, Phase, Startup};
 use crate::Event;
-use crate::core::Context;
+use crate::context::Context;
 
 /// A poll shows the successor within this time after the receipt of a resume.
 pub(super) const RESUME_REPEAT_DELAY: Duration = Duration::from_secs(2);

@@ -11,9 +11,10 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
-use super::{Credential, Handle, Phase, Startup};
+use super::{Handle, Phase, Startup};
 use crate::backoff::{Backoff, Schedule};
-use crate::core::Context;
+use crate::context::Context;
+use crate::credential::Credential;
 use crate::relays::{RelaySource, Relays};
 use crate::{Conflict, ConnectionId, ConnectionState, Error, Event, Records, State};
 

@@ -5,8 +5,9 @@ use bytes::Bytes;
 use leasehold_protocol::wire::{ExecutorRequest, RelayRequest};
 use leasehold_protocol::{self as protocol, Token};
 
-use super::{Credential, Handle};
-use crate::core::Context;
+use super::Handle;
+use crate::context::Context;
+use crate::credential::Credential;
 use crate::{CallResult, Error, Result};
 
 /// No executor has accepted the handle's credential yet.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use leasehold_protocol::{DelegationNumber, Height, Query, Time};
 
-use crate::batches::Member;
-use crate::core::Context;
+use crate::context::Context;
+use crate::responses::Member;
 use crate::{Credential, TransactionNumber};
 
 /// A new delegation or a new primary normally opens long before its handle would poll.

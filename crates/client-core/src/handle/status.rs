@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use leasehold_protocol::{Assignment, Continuation, LeaseId, Presence, iterate_slots};
-
 use leasehold_protocol::Error::Unavailable;
+use leasehold_protocol::{Assignment, Continuation, LeaseId, Presence, iterate_slots};
 
 use super::channel::Channel;
 use super::lifecycle::get_continuation;
 use super::{Handle, Phase, Startup};
-use crate::core::Context;
+use crate::context::Context;
 use crate::executors::Condition;
 use crate::ledger::describe_cause;
 use crate::{ConnectionState, Error, Event, Started};

@@ -4,7 +4,7 @@ use leasehold_protocol::wire::{Subscription, decode_messages, get_update_cost};
 use leasehold_protocol::{UpdateCause, UpdateEntry};
 
 use super::{Handle, Startup};
-use crate::core::Context;
+use crate::context::Context;
 use crate::environment::Environment;
 use crate::{Event, Update};
 

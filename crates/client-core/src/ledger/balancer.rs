@@ -4,37 +4,13 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::{Height, NodeRole, NodeStatus, Time, create_no_archive_error};
+use leasehold_protocol::{Time, create_no_archive_error};
 
 use super::{LOOKUP_IDLE_TIMEOUT, Ledger, PROBE_INTERVAL, Pool};
 use crate::environment::Environment;
 
-/// A node whose statuses have shown one height this often, and for this long, may be cut off. Either
-/// alone can result from a slow link.
-const STALL_STATUS_COUNT: u32 = 6;
-const STALL_DURATION: Duration = Duration::from_secs(2);
 /// While the addresses of archives or relays are in use, the ledger is asked again this often.
 const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Whether the node at the other end of a connection still receives blocks.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Progress {
-    height: Height,
-    start_time: Time,
-    status_count: u32,
-}
-
-impl Progress {
-    /// Returns whether the connection should be replaced, since the next may reach a better node.
-    pub fn observe_status(&mut self, now: Time, status: &NodeStatus) -> bool {
-        let height = if status.role == NodeRole::Recovering { Height::ZERO } else { status.height };
-        if height != self.height || self.status_count == 0 {
-            *self = Self { height, start_time: now, status_count: 0 };
-        }
-        self.status_count += 1;
-        self.status_count >= STALL_STATUS_COUNT && now - self.start_time >= STALL_DURATION
-    }
-}
 
 /// When the ledger is asked for the addresses of the archives and the relays.
 #[derive(Default)]

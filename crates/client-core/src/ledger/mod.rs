@@ -4,6 +4,7 @@
 mod balancer;
 mod deadline;
 mod nodes;
+mod progress;
 mod queries;
 mod route;
 mod submissions;
@@ -15,10 +16,7 @@ use std::time::Duration;
 use balancer::Discovery;
 use deadline::Deadline;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{
-    Answer, Body, Effect, Error, Height, NodeIndex, NodeStatus, Query, SigningKey, Time,
-    WatchBlock, WatchFilter,
-};
+use leasehold_protocol::{Body, Error, Height, NodeIndex, Query, SigningKey, Time, WatchFilter};
 use nodes::{Nodes, PROBE_INTERVAL};
 pub(crate) use nodes::{Pool, describe_cause};
 use queries::Queries;
@@ -28,6 +26,7 @@ use watches::Watches;
 
 use crate::backoff::Schedule;
 use crate::environment::{Environment, PROBE_ID};
+use crate::reply::Reply;
 use crate::{ConnectionId, Credential, NodeChoice, ReadOptions, RequestOptions, Result, SortedMap};
 
 /// The connections stay open this long after an application's request or a transaction.
@@ -40,23 +39,6 @@ const OVERLOAD_SCHEDULE: Schedule =
     Schedule { initial: Duration::from_millis(25), max: Duration::from_millis(1600) };
 const UNAVAILABLE_SCHEDULE: Schedule =
     Schedule { initial: Duration::from_millis(25), max: Duration::from_millis(200) };
-
-/// A transaction that took effect.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Submitted {
-    pub height: Height,
-    pub index: u32,
-    pub effect: Effect,
-}
-
-/// The result of a request. A watch has any number of `Block` replies, and an error ends it.
-#[derive(Clone, Debug)]
-pub enum Reply {
-    Answer(Height, Answer),
-    Status(NodeStatus),
-    Submitted(Submitted),
-    Block(WatchBlock),
-}
 
 /// One of the client's connections to the ledger.
 #[derive(Clone, Copy)]

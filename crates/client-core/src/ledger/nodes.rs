@@ -10,7 +10,7 @@ use leasehold_protocol::{
 };
 use rand::Rng;
 
-use super::balancer::Progress;
+use super::progress::Progress;
 use super::route::{Outage, Route};
 use crate::Credential;
 use crate::backoff::{Backoff, Schedule};

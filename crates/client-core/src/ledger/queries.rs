@@ -9,9 +9,10 @@ use leasehold_protocol::{
     Consistency, Error, NodeIndex, Time, check_limit, create_no_archive_error,
 };
 
-use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Pool, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Pool, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
+use crate::reply::Reply;
 use crate::{ConnectionId, Credential, NodeChoice, RequestOptions, Result, SortedMap};
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(200);

@@ -17,9 +17,10 @@ use leasehold_protocol::{
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Queries, Reply, Route, Submitted, collect_ids};
+use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Queries, Route, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
+use crate::reply::{Reply, Submitted};
 use crate::{NodeChoice, RequestOptions, Result, SortedMap};
 
 /// Long enough for a queue under overload. A refusal after an election takes this long to confirm.

@@ -6,9 +6,10 @@ use leasehold_protocol::limits::MAX_TRANSACTION_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId, decode_value};
 use leasehold_protocol::{Error, Height, NodeIndex, Time, WatchDecoder, WatchFilter, check_limit};
 
-use super::{Nodes, OVERLOAD_SCHEDULE, Pool, Reply, UNAVAILABLE_SCHEDULE, collect_ids};
+use super::{Nodes, OVERLOAD_SCHEDULE, Pool, UNAVAILABLE_SCHEDULE, collect_ids};
 use crate::backoff::Backoff;
 use crate::environment::Environment;
+use crate::reply::Reply;
 use crate::{Credential, SortedMap};
 
 /// It doubles up to twice while a watch gets no block, since the round trip may be longer.

@@ -12,8 +12,8 @@ use super::settlement::decode_refunds;
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
 use crate::lineage::Deposit;
+use crate::logged_changes::ChangedRecords;
 use crate::payments::{AdditionRequest, LineageKey, Payment, PendingPayments};
 use crate::store::{Digest, compute_digest};
 

@@ -9,11 +9,11 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
-use super::settlement::Prerequisites;
 use crate::State;
 use crate::delegation::Delegation;
-use crate::effects::LoggedWrite;
-use crate::records::{RecordView, RecordWrite, collect_values, unpack_version};
+use crate::logged_changes::LoggedWrite;
+use crate::packed_version::unpack_version;
+use crate::records::{RecordView, RecordWrite, collect_values};
 
 /// An outcome is retained for a day, so it names no more changed keys than one write pays for.
 const MAX_CONFLICT_KEYS: usize = leasehold_protocol::limits::ITEMS_PER_WRITE as usize;
@@ -269,4 +269,18 @@ fn list_written_records(operations: &[u8], key_count: usize) -> Result<Vec<Recor
     // Running the operations reports an index that is out of range.
     written.retain(|&index| usize::from(index) < key_count);
     Ok(written)
+}
+
+/// What must happen before a transaction can take its records.
+#[derive(Clone, Default)]
+pub(super) struct Prerequisites {
+    pub conflicts: Conflicts,
+    /// The keys that have a queued payment, or are absent and have the lock of an ended delegation.
+    pub unsettled_keys: Vec<String>,
+}
+
+impl Prerequisites {
+    pub fn is_empty(&self) -> bool {
+        self.conflicts.is_empty() && self.unsettled_keys.is_empty()
+    }
 }

@@ -9,8 +9,8 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::delegation::{Delegation, Membership};
-use crate::effects::ChangedRecords;
 use crate::load::{Load, MAX_OPEN_GROUPS, PERCENT};
+use crate::logged_changes::ChangedRecords;
 use crate::tables::groups::iterate_group_leases;
 
 /// A primary fills this many groups before its load asks for more, so that a failover adds a

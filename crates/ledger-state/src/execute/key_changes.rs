@@ -10,9 +10,10 @@ use super::PendingBlock;
 use super::cleanup::count_record_work;
 use crate::contents::Contents;
 use crate::delegation::Delegation;
-use crate::effects::{ChangedRecords, DelegationChange};
 use crate::lineage::Lineage;
-use crate::records::{PackedVersion, RecordWrite, pack_version};
+use crate::logged_changes::{ChangedRecords, DelegationChange};
+use crate::packed_version::{PackedVersion, pack_version};
+use crate::records::RecordWrite;
 
 /// A record as it was before the checkpoint.
 #[derive(Clone, Copy)]

@@ -12,7 +12,7 @@ use super::PendingBlock;
 use super::cleanup::DELEGATION_WORK;
 use crate::State;
 use crate::delegation::{Delegation, Locality};
-use crate::effects::{ChangedRecords, DelegationChange};
+use crate::logged_changes::{ChangedRecords, DelegationChange};
 use crate::store::{Row, SharedRow};
 use crate::tables::tasks::Task;
 use crate::usage::RowCharge;

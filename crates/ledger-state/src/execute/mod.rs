@@ -53,7 +53,7 @@ pub use self::replay::BlockPrefix;
 pub use self::revocation::{Revoke, RevokeAuthor};
 use crate::effects::{EffectLog, IncludedTransaction};
 use crate::load::FleetLoad;
-use crate::records::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
+use crate::packed_version::{MAX_BLOCK_TRANSACTIONS, PackedVersion, pack_version};
 use crate::store::Digest;
 use crate::tables::receipts::StoredReceipt;
 use crate::{BlockEffects, State};

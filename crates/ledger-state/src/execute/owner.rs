@@ -10,7 +10,7 @@ use super::change::check_permission;
 use super::placement::PlacementRequest;
 use super::revocation::RevokeAuthor;
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
+use crate::logged_changes::ChangedRecords;
 
 /// Beyond this size a receipt names only the first changed key of each conflict, since receipts are
 /// retained. The delegation's outcome still has them all.

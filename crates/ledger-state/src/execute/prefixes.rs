@@ -3,8 +3,7 @@
 use leasehold_protocol::limits::{ITEMS_PER_WRITE, MAX_RECORDS};
 use leasehold_protocol::{Delegate, Error, KeyIdentity, KeyTable, PrincipalId, check_limit};
 
-use super::change::add_conflict;
-use super::settlement::Prerequisites;
+use super::change::{Prerequisites, add_conflict};
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;

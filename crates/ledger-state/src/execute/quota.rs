@@ -13,8 +13,7 @@ use leasehold_protocol::{
 };
 
 use super::PendingBlock;
-use super::change::Change;
-use super::settlement::Prerequisites;
+use super::change::{Change, Prerequisites};
 use crate::State;
 use crate::delegation::Delegation;
 use crate::limits::{LimitSubject, Resource};

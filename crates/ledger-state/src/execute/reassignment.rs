@@ -11,7 +11,7 @@ use leasehold_protocol::{
 
 use super::{PendingBlock, create_overload_error};
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
+use crate::logged_changes::ChangedRecords;
 
 /// A delegation that crashes its executor would otherwise crash all of them in turn.
 const MAX_REASSIGNMENTS: u8 = 3;

@@ -15,7 +15,7 @@ use super::PendingBlock;
 use super::checkpoint::PreparedCheckpoint;
 use super::revocation::RevokeAuthor;
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
+use crate::logged_changes::ChangedRecords;
 use crate::tables::recoveries::{Recovery, RecoveryPhase};
 use crate::{Lease, State};
 

@@ -7,7 +7,7 @@ use leasehold_protocol::{
 
 use super::PendingBlock;
 use crate::State;
-use crate::effects::ChangedRecords;
+use crate::logged_changes::ChangedRecords;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RevokeAuthor {

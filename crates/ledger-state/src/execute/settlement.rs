@@ -13,7 +13,7 @@ use leasehold_protocol::{
     TemporaryRecords, check_credits, check_limit, decode_operations,
 };
 
-use super::change::{Change, Conflicts, check_permission};
+use super::change::{Change, Prerequisites, check_permission};
 use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
@@ -38,20 +38,6 @@ const WRITES_PER_REFUND: usize = 3;
 pub(super) struct ReservedPayments {
     settlement_count: usize,
     waiting_list_count: usize,
-}
-
-/// What must happen before a transaction can take its records.
-#[derive(Clone, Default)]
-pub(super) struct Prerequisites {
-    pub conflicts: Conflicts,
-    /// The keys that have a queued payment, or are absent and have the lock of an ended delegation.
-    pub unsettled_keys: Vec<String>,
-}
-
-impl Prerequisites {
-    pub fn is_empty(&self) -> bool {
-        self.conflicts.is_empty() && self.unsettled_keys.is_empty()
-    }
 }
 
 /// Decodes refunds whose sources are among `keys`.

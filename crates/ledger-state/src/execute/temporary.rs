@@ -14,7 +14,7 @@ use super::PendingBlock;
 use super::change::check_permission;
 use crate::State;
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
+use crate::logged_changes::ChangedRecords;
 use crate::payments::{DebitedRefund, HeldCredit, Payment};
 use crate::records::RecordReader;
 

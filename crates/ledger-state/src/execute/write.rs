@@ -20,8 +20,9 @@ use crate::State;
 use crate::contents::Contents;
 use crate::delegation::{Delegation, Locality};
 use crate::lineage::Lineage;
+use crate::packed_version::{PackedVersion, get_version_height};
 use crate::payments::LineageKey;
-use crate::records::{PackedVersion, RecordView, get_version_height};
+use crate::records::RecordView;
 use crate::tables::names::NameEntry;
 
 /// Abandonments take one round, and the payments that they cause another. Each round doubles the

@@ -8,7 +8,8 @@ use leasehold_protocol::import::ImportReader;
 use leasehold_protocol::{FileHash, Height};
 
 use self::sort::{MAX_RUN_BYTES, RunMerger};
-use crate::records::{count_record_bytes, encode_value_header, pack_version};
+use crate::packed_version::pack_version;
+use crate::records::{count_record_bytes, encode_value_header};
 use crate::snapshot::to_io_error;
 use crate::store::{Digest, Page, SharedPage};
 

@@ -3,12 +3,11 @@
 //! Each target has one entry. While a delegation is the reason, the target is also in that
 //! delegation's waiting list, so that its end finds the credits without a scan of its keys.
 
-use leasehold_protocol::{CreditHold, DelegationNumber, PrincipalId, decode_balance};
+use leasehold_protocol::{DelegationNumber, PrincipalId};
 use serde::{Deserialize, Serialize};
 
 use super::HELD_CREDITS;
 use crate::State;
-use crate::records::RecordView;
 use crate::store::{ByteMap, Cursor, encode_tuple};
 
 /// The sum of the held credits of one record.
@@ -101,45 +100,6 @@ impl State {
             deposits.next_if_eq(&key);
             Some(decode_key(key))
         })
-    }
-
-    /// Returns the reason that reads report. A deposit is never `Queued`: if its target is free or
-    /// has an outcome, it returns to its source.
-    pub(crate) fn find_reported_reason(&self, view: &RecordView<'_>) -> CreditHold {
-        let reason = self.find_hold_reason(view);
-        let Some(delegation) = view.depositor else { return reason };
-        let is_in_match = view.holder.is_some_and(|it| it.get_number() == delegation);
-        match reason == CreditHold::Queued || (view.held_credit == 0 && !is_in_match) {
-            true => CreditHold::Joining { delegation },
-            false => reason,
-        }
-    }
-
-    /// Returns why the ledger would hold a credit to the record, or `Queued` if nothing but the
-    /// order of its own work prevents it from applying one.
-    pub(crate) fn find_hold_reason(&self, view: &RecordView<'_>) -> CreditHold {
-        if let Some(holder) = view.holder {
-            let delegation = holder.get_number();
-            match &holder.end {
-                None if view.held_credit == 0 && view.pending_deposit > 0 => {
-                    return CreditHold::Joining { delegation };
-                }
-                None => return CreditHold::Locked { delegation, until: holder.terms.end_height },
-                Some(end) if holder.is_resumable() => {
-                    let until = self.compute_resume_deadline(end);
-                    return CreditHold::Resumable { delegation, until };
-                }
-                Some(_) if self.has_due_refunds(holder) => return CreditHold::Queued,
-                Some(_) => {}
-            }
-        }
-        match decode_balance(view.get_value()) {
-            // A pending deposit of a key that has been released is about to be returned.
-            _ if view.held_credit == 0 => CreditHold::Queued,
-            None => CreditHold::TooShort,
-            Some(u64::MAX) => CreditHold::Overflow,
-            Some(_) => CreditHold::Queued,
-        }
     }
 }
 

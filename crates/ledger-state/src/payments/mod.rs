@@ -7,6 +7,7 @@ mod additions;
 mod chained_refunds;
 mod deposits;
 mod held_credits;
+mod hold_reasons;
 mod refunds;
 
 use leasehold_protocol::{DelegationNumber, PrincipalId, UsageKind};
@@ -17,9 +18,10 @@ pub(crate) use self::chained_refunds::{DebitedRefund, fund_chained_refunds};
 pub(crate) use self::deposits::PendingPayments;
 pub(crate) use self::held_credits::{HeldAmounts, HeldCredit};
 use crate::delegation::Delegation;
-use crate::state::encode_owner;
 use crate::store::{ByteMap, define_map_set};
-use crate::usage::{Charge, ChargedMap, count_retained_bytes, measure_owned, measure_unindexed};
+use crate::usage::{
+    Charge, ChargedMap, count_retained_bytes, encode_owner, measure_owned, measure_unindexed,
+};
 
 define_map_set! {
     struct Payments {
@@ -41,27 +43,27 @@ define_map_set! {
 
 const HELD_CREDITS: ChargedMap = ChargedMap {
     kind: UsageKind::Records,
-    select: |maps| &mut maps.payments.held_credits,
+    select: |state| &mut state.maps.payments.held_credits,
     measure: measure_held_credit,
 };
 const DEPOSIT_TOTALS: ChargedMap = ChargedMap {
     kind: UsageKind::Records,
-    select: |maps| &mut maps.payments.deposit_totals,
+    select: |state| &mut state.maps.payments.deposit_totals,
     measure: measure_held_credit,
 };
 const PENDING_PAYMENTS: ChargedMap = ChargedMap {
     kind: UsageKind::Names,
-    select: |maps| &mut maps.payments.pending_payments,
+    select: |state| &mut state.maps.payments.pending_payments,
     measure: measure_owned,
 };
 const REFUNDS: ChargedMap = ChargedMap {
     kind: UsageKind::Names,
-    select: |maps| &mut maps.payments.refunds,
+    select: |state| &mut state.maps.payments.refunds,
     measure: measure_owned,
 };
 const ADDITION_HISTORY: ChargedMap = ChargedMap {
     kind: UsageKind::Names,
-    select: |maps| &mut maps.payments.addition_history,
+    select: |state| &mut state.maps.payments.addition_history,
     measure: measure_unindexed,
 };
 pub(crate) const CHARGED_MAPS: &[ChargedMap] =

@@ -52,7 +52,8 @@ fn state_format_is_pinned() {
 
 #[test]
 fn rows_format_is_pinned() {
-    use crate::records::{RecordWrite, pack_version};
+    use crate::packed_version::pack_version;
+    use crate::records::RecordWrite;
     let mut state = create_first_state().unwrap();
     let version = pack_version(state.get_height(), 0);
     let writes = [("key", None), ("other", Some(&b"value"[..]))];

@@ -56,3 +56,10 @@ impl<'a> Layout<'a> {
         StateHash(digest.to_le_bytes())
     }
 }
+
+impl State {
+    /// Takes constant time.
+    pub fn get_hash(&self) -> StateHash {
+        Layout::new(self).compute_hash(self)
+    }
+}

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::contents::{Contents, SharedValue, Values};
 use crate::delegation::Delegation;
 use crate::lineage::Lineage;
-use crate::records::PackedVersion;
+use crate::packed_version::PackedVersion;
 
 #[derive(Serialize, Deserialize)]
 enum Stored<T> {

@@ -1,6 +1,6 @@
 //! Structs of [`ByteMap`]s, which the hash and the snapshot traverse although their fields are private.
 
-use super::{ByteMap, Digest, SharedPage, StoredMapRef};
+use super::{ByteMap, Digest, SharedPage, StoredMapRef, StoredMaps, StoredTable};
 
 #[derive(Clone, Copy)]
 pub enum MapRef<'a> {
@@ -68,6 +68,18 @@ impl MapSet for ByteMap {
 /// A field of a set that is in no hash and no snapshot, and so must affect no result.
 #[derive(Clone, Default)]
 pub struct Unhashed<T>(pub T);
+
+/// The records have the name of the field. The tasks are listed by their part in memory.
+impl MapSet for StoredMaps {
+    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>) {
+        let to_map = |table| MapRef::Stored(StoredMapRef { maps: self, table, memory_part: None });
+        maps.push((name, to_map(None)));
+        let tables = StoredTable::ALL.into_iter().filter(|&table| table != StoredTable::Tasks);
+        maps.extend(tables.map(|table| (table.get_name(), to_map(Some(table)))));
+    }
+
+    fn append_maps_mut<'a>(&'a mut self, _: &str, _: &mut Vec<(&'static str, &'a mut ByteMap)>) {}
+}
 
 impl<T> MapSet for Unhashed<T> {
     fn append_maps<'a>(&'a self, _: &'static str, _: &mut Vec<(&'static str, MapRef<'a>)>) {}

@@ -10,7 +10,7 @@ use leasehold_protocol::Height;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{ByteMap, Digest, Entry, LayeredMap, MapRef, MapSet, Page, SharedPage, encode_tuple};
+use super::{ByteMap, Digest, Entry, LayeredMap, Page, SharedPage, encode_tuple};
 
 /// The discriminant begins the raw keys. They ascend as the sections of a released snapshot do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +30,7 @@ pub const STORED_TASK_KINDS: [u64; 2] = [3, 4];
 pub type RawKey = SmallVec<[u8; 64]>;
 
 impl StoredTable {
-    const ALL: [Self; 6] = [
+    pub(super) const ALL: [Self; 6] = [
         Self::Archive,
         Self::Names,
         Self::UsedNames,
@@ -39,7 +39,7 @@ impl StoredTable {
         Self::Tasks,
     ];
 
-    fn get_name(self) -> &'static str {
+    pub(super) fn get_name(self) -> &'static str {
         ["archive", "names", "used_names", "outcomes", "owner_outcomes", "tasks"][self.get_index()]
     }
 
@@ -314,16 +314,4 @@ fn fill_page<'a>(
             return (!page.is_empty()).then(|| page.into());
         }
     }
-}
-
-/// The records have the name of the field. The tasks are listed by their part in memory.
-impl MapSet for StoredMaps {
-    fn append_maps<'a>(&'a self, name: &'static str, maps: &mut Vec<(&'static str, MapRef<'a>)>) {
-        let to_map = |table| MapRef::Stored(StoredMapRef { maps: self, table, memory_part: None });
-        maps.push((name, to_map(None)));
-        let tables = StoredTable::ALL.into_iter().filter(|&table| table != StoredTable::Tasks);
-        maps.extend(tables.map(|table| (table.get_name(), to_map(Some(table)))));
-    }
-
-    fn append_maps_mut<'a>(&'a mut self, _: &str, _: &mut Vec<(&'static str, &'a mut ByteMap)>) {}
 }

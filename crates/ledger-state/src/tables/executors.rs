@@ -6,8 +6,9 @@
 use leasehold_protocol::{Error, LeaseId, Permission, PrincipalId, check_limit};
 
 use crate::State;
-use crate::fixed_limits::MAX_REGIONS;
 use crate::store::{ByteMap, define_map_set};
+
+pub(crate) const MAX_REGIONS: usize = 1024;
 
 define_map_set! {
     struct Executors {

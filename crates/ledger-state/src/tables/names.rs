@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::tasks::Task;
 use crate::State;
-use crate::state::encode_owner;
 use crate::store::{ByteMap, Digest, StoredTable, Unhashed, define_map_set};
-use crate::usage::{ChargedMap, ChargedTable, measure_owned, measure_unindexed};
+use crate::usage::{ChargedMap, ChargedTable, encode_owner, measure_owned, measure_unindexed};
 
 define_map_set! {
     /// Every key of these and of the stored tables is an `encode_name`.
@@ -36,7 +35,7 @@ pub const USED_NAMES: ChargedTable = ChargedTable {
 };
 const RETIRED_NAMES: ChargedMap = ChargedMap {
     kind: UsageKind::Names,
-    select: |maps| &mut maps.names.retired_names,
+    select: |state| &mut state.maps.names.retired_names,
     measure: measure_owned,
 };
 pub const CHARGED_MAPS: &[ChargedMap] = &[RETIRED_NAMES];

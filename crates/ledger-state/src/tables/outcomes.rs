@@ -6,9 +6,8 @@ use leasehold_protocol::{Answer, Counter, Error, Outcome, OutcomeEntry, Principa
 use super::tasks::Task;
 use crate::State;
 use crate::delegation::Delegation;
-use crate::state::encode_owner;
 use crate::store::{ByteMap, StoredTable, define_map_set, encode_tuple};
-use crate::usage::{ChargedTable, count_retained_bytes};
+use crate::usage::{ChargedTable, count_retained_bytes, encode_owner};
 
 define_map_set! {
     struct Outcomes {

@@ -7,9 +7,8 @@ use leasehold_protocol::{Error, PrincipalId, ProgramHash, ProgramInfo, UsageKind
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::state::encode_owner;
 use crate::store::{ByteMap, define_map_set};
-use crate::usage::{ChargedMap, measure_owned};
+use crate::usage::{ChargedMap, encode_owner, measure_owned};
 
 define_map_set! {
     struct Programs {
@@ -22,7 +21,7 @@ define_map_set! {
 
 const PROGRAMS: ChargedMap = ChargedMap {
     kind: UsageKind::Records,
-    select: |maps| &mut maps.programs.programs,
+    select: |state| &mut state.maps.programs.programs,
     measure: measure_owned,
 };
 pub const CHARGED_MAPS: &[ChargedMap] = &[PROGRAMS];

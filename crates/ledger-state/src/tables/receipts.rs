@@ -18,7 +18,7 @@ define_map_set! {
 
 const RECEIPTS: ChargedMap = ChargedMap {
     kind: UsageKind::Receipts,
-    select: |maps| &mut maps.receipts.receipts,
+    select: |state| &mut state.maps.receipts.receipts,
     measure: |key, value| {
         (ByteMap::decode_stored::<StoredReceipt>(value).payer, count_retained_bytes(key, value))
     },

@@ -7,8 +7,9 @@ use leasehold_protocol::{
 };
 
 use crate::delegation::Delegation;
-use crate::effects::ChangedRecords;
-use crate::records::{RecordReader, unpack_version};
+use crate::logged_changes::ChangedRecords;
+use crate::packed_version::unpack_version;
+use crate::records::RecordReader;
 use crate::{BlockEffects, State, Viewer};
 
 /// What a changed record costs in a whole block, besides its key and its value.

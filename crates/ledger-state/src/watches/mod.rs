@@ -14,7 +14,7 @@ use leasehold_protocol::{DelegationNumber, WatchBlock, WatchFilter};
 
 pub use self::checkpoints::CheckpointChange;
 use crate::change_group::ChangeGroup;
-use crate::effects::{ChangedRecords, DelegationChange, LoggedWrite};
+use crate::logged_changes::{ChangedRecords, DelegationChange, LoggedWrite};
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::{BlockEffects, State, Viewer};
 

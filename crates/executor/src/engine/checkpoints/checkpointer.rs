@@ -518,8 +518,8 @@ impl Checkpointer {
             .flatten();
         let is_fence = fence.is_some();
         let (mut checkpoint, state) = fence.unwrap_or_else(|| {
-            let (checkpoint, state) =
-                committed.encode_checkpoint(machine, &mut self.modeler, &budget);
+            let (checkpoint, state) = committed
+                .encode_checkpoint(machine, |change| self.modeler.encode_delta(change, &budget));
             let program_status = delegation.to_program_status(context.delegations.clock);
             (Checkpoint { program_status, ..checkpoint }, state)
         });

@@ -6,6 +6,7 @@ use leasehold_protocol::{Budget, Checkpoint, Footprint};
 
 use super::commits::SentCheckpoint;
 use crate::engine::clients::gate::Barrier;
+use crate::engine::state::write_costs::{count_item_milliwrites, count_milliwrites};
 
 /// Bounds the bytes of a commit besides its checkpoints, for any height that a chain can reach. It
 /// includes all but one byte of the first delegation's number.
@@ -18,17 +19,6 @@ const MAX_WRITES: u32 = 48;
 const MAX_BYTES: u32 = 256 * 1024;
 
 const _: () = assert!((MAX_WRITES * ITEMS_PER_WRITE) as usize <= MAX_BATCH_DELEGATIONS);
-
-/// Returns the share of a write that `bytes` of `checkpoint_count` checkpoints cost.
-pub(in crate::engine) fn count_milliwrites(
-    budget: &Budget,
-    bytes: u32,
-    checkpoint_count: u32,
-) -> u32 {
-    let by_bytes = (u64::from(bytes) * 1000).div_ceil(budget.max_write_bytes.into()) as u32;
-    let checkpoints_per_write = budget.max_delegations_per_write.min(ITEMS_PER_WRITE);
-    by_bytes.max((checkpoint_count * 1000).div_ceil(checkpoints_per_write))
-}
 
 /// Returns the writes of a commit with one checkpoint that costs `milliwrites`.
 pub(in crate::engine) fn count_minimum_writes(budget: &Budget, milliwrites: u32) -> u32 {
@@ -70,10 +60,6 @@ impl CheckpointSize {
             .max(count_item_milliwrites(self.item_count))
             .max(self.copy_milliwrites)
     }
-}
-
-pub(in crate::engine) fn count_item_milliwrites(item_count: u32) -> u32 {
-    (item_count * 1000).div_ceil(ITEMS_PER_WRITE)
 }
 
 /// A commit that is being filled.

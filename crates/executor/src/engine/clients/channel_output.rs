@@ -9,7 +9,7 @@ use leasehold_protocol::Time;
 use leasehold_protocol::wire::{ChannelId, UPDATE_WINDOW};
 use rustc_hash::FxHashMap;
 
-use super::connection::MessageKind;
+use super::message_kind::MessageKind;
 use super::message_queue::MessageQueue;
 
 /// A channel that stays blocked for longer loses its optional messages, which delay its other output.

@@ -13,18 +13,17 @@ use leasehold_protocol::{
 };
 
 use super::connection::{
-    Channel, ChannelAddress, ConnectionId, EchoState, MessageKind, Overflow, prefetch_subscribers,
+    Channel, ChannelAddress, ConnectionId, EchoState, Overflow, prefetch_subscribers,
 };
-use super::connections::{Connections, Priority};
+use super::connections::Connections;
 use super::gate::{Gate, GateIndex, GateMember, Gates};
-use super::presence::PresenceMonitor;
+use super::message_kind::{MessageKind, Priority};
+use super::presence_monitor::PresenceMonitor;
 use super::tokens::Tokens;
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
 use crate::engine::state::recorder::Recorder;
 
-/// A subscriber may get an input's update together with the next tick, if that is this near.
-const MAX_AWAITED_TICK_NS: u64 = 100_000_000;
 const MAX_PREFETCHED_SUBSCRIBERS: usize = 16;
 /// Bounds the memory and the time that the copies of one update take, since nothing interrupts
 /// them. Every observer of a delegation can get a record of the maximum size.
@@ -36,7 +35,7 @@ pub(in crate::engine) struct Channels {
     pub presence: PresenceMonitor,
     /// A reused buffer.
     pub(super) message_encoding: MessageEncoding,
-    pub(super) update_buffers: super::updates::UpdateBuffers,
+    pub(super) update_buffers: UpdateBuffers,
     /// One per group whose primary this executor is.
     pub gates: Gates,
     /// The `OpenStream` requests of the last turn.
@@ -480,16 +479,11 @@ impl Channels {
     }
 }
 
-/// Returns the priority of an update or a message.
-#[inline(always)]
-pub(super) fn select_priority(delegation: &Delegation, is_from_tick: bool) -> Priority {
-    let get_period_ns = || delegation.terms.program?.tick_period_ns;
-    if is_from_tick {
-        Priority::Tick
-    } else if get_period_ns().is_some_and(|period_ns| period_ns <= MAX_AWAITED_TICK_NS) {
-        // Otherwise each input would cost a write per player, as many as the ticks cost.
-        Priority::BeforeTick
-    } else {
-        Priority::Response
-    }
+/// Reused buffers.
+#[derive(Default)]
+pub(super) struct UpdateBuffers {
+    pub(super) delta: Vec<u8>,
+    pub(super) filtered_delta: Vec<u8>,
+    /// The encodings of the present update for the read filters so far.
+    pub(super) filtered: Vec<u8>,
 }

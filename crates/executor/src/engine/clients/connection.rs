@@ -5,16 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_machine::SlotPosition;
-use leasehold_protocol::Error;
 use leasehold_protocol::prefetch::{prefetch_address, prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::{
     ChannelId, CloseReason, ExecutorResponse, MIN_REPORTED_IDLE_TIME, append_value,
 };
-use leasehold_protocol::{GroupId, Time, WRITER_SILENCE_TIMEOUT};
+use leasehold_protocol::{Error, GroupId, Time, WRITER_SILENCE_TIMEOUT};
 
 use super::authorization::{Authorization, VerifiedToken};
 use super::channel_output::{BlockedChannels, Window};
-use super::connections::Priority;
+use super::message_kind::MessageKind;
 pub(in crate::engine) use crate::engine::state::ids::ChannelAddress;
 pub use crate::engine::state::ids::ConnectionId;
 use crate::engine::state::ids::{DelegationIndex, GateIndex};
@@ -54,61 +53,6 @@ pub(in crate::engine) struct Channel {
     pub is_subscribed: bool,
     /// That of its subscription, or 0.
     pub update_interval_ms: u16,
-}
-
-/// What the output path must know about an encoded message of a channel.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::engine) enum MessageKind {
-    Answer,
-    Snapshot,
-    Update {
-        cost: u32,
-        priority: Priority,
-        /// A message that a slow recipient need not get.
-        is_optional: bool,
-    },
-    Watermark,
-    Notice,
-    /// With `is_departure`, the reason is only that the delegation has left this executor.
-    Closed {
-        is_departure: bool,
-    },
-}
-
-impl MessageKind {
-    /// Returns the message's share of its channel's window.
-    #[inline(always)]
-    pub fn get_cost(self) -> u32 {
-        if let Self::Update { cost, .. } = self { cost } else { 0 }
-    }
-
-    pub fn is_optional(self) -> bool {
-        matches!(self, Self::Update { is_optional: true, .. })
-    }
-
-    /// Whether a subscriber would see a gap if this message followed a dropped update.
-    pub fn reveals_state(self) -> bool {
-        matches!(self, Self::Update { .. } | Self::Snapshot)
-    }
-
-    #[inline(always)]
-    pub fn from_message(message: &ExecutorResponse<'_>) -> Self {
-        match message {
-            ExecutorResponse::Snapshot { .. } => Self::Snapshot,
-            ExecutorResponse::Committed { .. } => Self::Watermark,
-            ExecutorResponse::Standby { .. }
-            | ExecutorResponse::SwitchPlanned { .. }
-            | ExecutorResponse::Presence { .. } => Self::Notice,
-            ExecutorResponse::Closed { reason, .. } => Self::Closed {
-                is_departure: matches!(
-                    **reason,
-                    CloseReason::Error(Error::StaleDelegation(_) | Error::LeaseEnded(_))
-                        | CloseReason::Switched { .. }
-                ),
-            },
-            _ => Self::Answer,
-        }
-    }
 }
 
 /// Input after a long silence may be from its start, so only an echo shows that the client hears

@@ -11,9 +11,8 @@ use leasehold_protocol::wire::ExecutorResponse;
 use leasehold_protocol::{GroupId, Time};
 use slab::Slab;
 
-use super::connection::{
-    Channel, ChannelAddress, Connection, ConnectionId, MessageKind, OutputTiming,
-};
+use super::connection::{Channel, ChannelAddress, Connection, ConnectionId, OutputTiming};
+use super::message_kind::Priority;
 
 /// From this age on, a heartbeat accompanies other output, where it costs no system call.
 const HEARTBEAT_MIN_AGE: Duration = Duration::from_millis(200);
@@ -29,44 +28,6 @@ const OPEN_RETRY_PERIOD: Duration = Duration::from_millis(50);
 
 const MAX_UNPACED_SNAPSHOT_BYTES: usize = 2048;
 const SNAPSHOT_BYTES_PER_S: f64 = 32_000.0;
-
-/// How soon new output must be written.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::engine) enum Priority {
-    /// A client waits for it.
-    Response,
-    Notice,
-    /// A `Committed`. With many connections, it preferably accompanies a response.
-    Watermark,
-    /// With many connections, it accompanies the next tick, or else the next heartbeat.
-    BeforeTick,
-    /// With many connections, it waits until the core has time, and the next tick may join it.
-    Tick,
-    /// It accompanies other output, or else is a `Tick` from this time on.
-    Deadline(Time),
-}
-
-impl Priority {
-    /// No audience may delay the acknowledgements of writers.
-    #[inline(always)]
-    pub fn demote_for_observer(self, is_observer: bool) -> Self {
-        if is_observer && self == Self::Response { Self::Tick } else { self }
-    }
-}
-
-impl From<MessageKind> for Priority {
-    #[inline(always)]
-    fn from(kind: MessageKind) -> Self {
-        match kind {
-            MessageKind::Update { priority, .. } => priority,
-            MessageKind::Answer
-            | MessageKind::Snapshot
-            | MessageKind::Closed { is_departure: true } => Self::Response,
-            MessageKind::Notice | MessageKind::Closed { .. } => Self::Notice,
-            MessageKind::Watermark => Self::Watermark,
-        }
-    }
-}
 
 /// The queues may hold stale IDs: only a connection's own flag makes an entry count.
 #[derive(Default)]

@@ -9,14 +9,13 @@ use leasehold_protocol::{GroupEpoch, GroupId, GroupInfo, LeaseId};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::connection::{ChannelAddress, MessageKind};
+use super::connection::ChannelAddress;
+use super::message_kind::MessageKind;
 use super::message_queue::MessageQueue;
-use super::stream_buffer::{StreamBuffer, StreamId};
+use super::stream_buffer::{Batch, StreamBuffer, StreamId};
 pub(in crate::engine) use crate::engine::state::ids::{GateIndex, GateMember};
 
 pub(in crate::engine) type Gates = Slab<Gate>;
-/// Numbers the entries and outputs between two writes to a group's streams.
-pub(super) type Batch = u64;
 
 /// A batch that a commit waits for.
 #[derive(Clone, Copy)]

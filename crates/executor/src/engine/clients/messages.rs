@@ -4,9 +4,9 @@
 use leasehold_protocol::wire::get_update_cost;
 use leasehold_protocol::{Recipients, SlotIndex, Time};
 
-use super::channels::{Channels, select_priority};
-use super::connection::{ChannelAddress, MessageKind};
-use super::connections::Priority;
+use super::channels::Channels;
+use super::connection::ChannelAddress;
+use super::message_kind::{MessageKind, Priority, select_priority};
 use crate::engine::state::delegation::Delegation;
 
 /// What examining a channel counts toward a turn.

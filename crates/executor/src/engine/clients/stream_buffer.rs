@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 
 use leasehold_protocol::wire::{MemberIndex, StreamRecord, append_frame, append_value};
 
-use super::gate::Batch;
-
 /// Never reused by one engine.
 pub type StreamId = u64;
 
@@ -117,3 +115,6 @@ impl StreamBuffer {
         }
     }
 }
+
+/// Numbers the entries and outputs between two writes to a group's streams.
+pub(super) type Batch = u64;

@@ -8,24 +8,15 @@ use leasehold_protocol::wire::{
 use leasehold_protocol::{KeySet, LogEntry, Time, UpdateCause, UpdateEntry, UpdatePosition};
 
 use super::authorization::Authorization;
-use super::channels::{Channels, select_priority};
-use super::connection::{ChannelAddress, MessageKind};
-use super::connections::Priority;
+use super::channels::{Channels, UpdateBuffers};
+use super::connection::ChannelAddress;
 use super::gate::GateMember;
+use super::message_kind::{MessageKind, Priority, select_priority};
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::update_log::UpdateLog;
 
 /// They share a message with a snapshot, and are not charged to a window.
 const MAX_MISSED_BYTES: usize = 32 * 1024;
-
-/// Reused buffers.
-#[derive(Default)]
-pub(super) struct UpdateBuffers {
-    delta: Vec<u8>,
-    filtered_delta: Vec<u8>,
-    /// The encodings of the present update for the read filters so far.
-    filtered: Vec<u8>,
-}
 
 /// One update for the subscribers with the `readable` of the one at `address`.
 struct FilteredEncoding {

@@ -1,22 +1,10 @@
 //! The exchange with the driver, which compiles modules away from the event loop.
 
-use leasehold_protocol::{PrincipalId, ProgramHash, ProgramTerms};
-use leasehold_runtime::{CompileError, MAX_UNTIMED_FUEL, Program};
-use serde::{Deserialize, Serialize};
+use leasehold_protocol::{PrincipalId, ProgramHash};
+use leasehold_runtime::{CompileError, Program};
 use tokio::sync::oneshot;
 
-/// Identifies the machine code of a match.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(in crate::engine) struct CodeKey {
-    pub hash: ProgramHash,
-    has_time_limit: bool,
-}
-
-impl From<ProgramTerms> for CodeKey {
-    fn from(terms: ProgramTerms) -> Self {
-        Self { hash: terms.hash, has_time_limit: terms.fuel_limit > MAX_UNTIMED_FUEL }
-    }
-}
+use crate::engine::state::code_key::CodeKey;
 
 /// Owners share no instance, even of the same module.
 pub(in crate::engine) type ModuleKey = (PrincipalId, CodeKey);

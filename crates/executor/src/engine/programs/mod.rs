@@ -23,7 +23,6 @@ use leasehold_protocol::prefetch::prefetch_memory;
 use leasehold_protocol::{DelegationNumber, Error, Time};
 use leasehold_runtime::{Call, Cause, MAX_UNTIMED_FUEL, Output, derive_call_seed};
 
-pub(super) use self::compilation::CodeKey;
 pub use self::compilation::{Compilation, CompilationJob};
 use self::faults::FaultCounts;
 pub use self::faults::ProgramFaults;

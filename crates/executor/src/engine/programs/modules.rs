@@ -16,10 +16,11 @@ use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Error, Height, ProgramHash, Query, Time};
 use leasehold_runtime::{CompileError, Program};
 
-use super::compilation::{CodeKey, Compilation, CompilationGuard, CompilationJob, ModuleKey};
+use super::compilation::{Compilation, CompilationGuard, CompilationJob, ModuleKey};
 use crate::engine::ledger::download_monitor::{DownloadMark, DownloadMonitor};
 use crate::engine::ledger::timers::DOWNLOAD_STALL_BLOCKS;
 use crate::engine::ledger::voters::Voters;
+use crate::engine::state::code_key::CodeKey;
 
 /// A new route or a refusal repeats a read at once, so this only covers a dropped request. A copy
 /// of a read that is merely slow would slow the link further.

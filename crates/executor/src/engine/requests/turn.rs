@@ -14,7 +14,7 @@ use crate::engine::Counters;
 use crate::engine::clients::authorization::Proposal;
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::connection::{Channel, ChannelAddress, ConnectionId};
-use crate::engine::clients::connections::Priority;
+use crate::engine::clients::message_kind::Priority;
 use crate::engine::ledger::loader::Loader;
 use crate::engine::programs::Programs;
 use crate::engine::state::delegation::Delegation;

@@ -10,7 +10,6 @@ use super::StandbyContext;
 use super::candidates::Candidates;
 use super::monitor::{Isolation, LedgerPing};
 use super::stream::{Phase, Stream, StreamConnections};
-use super::switch::SwitchPlan;
 use super::writer_probe::WriterProbe;
 use crate::engine::clients::channels::Channels;
 use crate::engine::clients::gate::{Gate, GateIndex, GateMember};
@@ -363,4 +362,18 @@ impl Group {
         }
         context.channels.close_slow_consumers(context.delegations);
     }
+}
+
+/// A primary's intent to give one group away, or to replace its standby.
+#[derive(Default)]
+pub(super) struct SwitchPlan {
+    /// The executor to which the ledger has asked to move one of the group's roles.
+    pub target: Option<(LeaseInfo, Role)>,
+    pub request_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::engine) enum Role {
+    Primary,
+    Standby,
 }

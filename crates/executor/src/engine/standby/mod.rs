@@ -11,6 +11,7 @@ mod group;
 mod groups;
 mod lost_members;
 mod monitor;
+mod pending_switches;
 mod receiver;
 mod replica;
 mod replicas;
@@ -27,13 +28,13 @@ use leasehold_protocol::{
     Query, Time, Transaction,
 };
 
+pub(super) use self::group::Role;
 use self::groups::Groups;
 pub(super) use self::groups::Succession;
 use self::monitor::{Isolation, LedgerPing};
 pub(super) use self::replica::{Replica, ReplicaMember};
 use self::replicas::Replicas;
 pub use self::stream::StreamAction;
-pub(super) use self::switch::Role;
 use super::clients::channels::Channels;
 pub use super::clients::stream_buffer::StreamId;
 use super::ledger::uplink::UploadClass;

@@ -12,7 +12,9 @@ use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Consistency, Location, Query, Separation, Time};
 
 use super::StandbyContext;
-use super::stream::MAX_LAG_PERIODS;
+
+/// A standby that lags this far counts as failed, although it makes progress.
+pub(super) const MAX_LAG_PERIODS: u32 = 80;
 
 /// After this many periods without its peer, an executor may ask.
 const TIMEOUT_PERIODS: u32 = 10;

@@ -11,14 +11,12 @@ use leasehold_protocol::{Height, LeaseInfo, Time};
 use super::SETUP_TIMEOUT_PERIODS;
 use super::coalescer::Coalescer;
 use super::flow_meter::FlowMeter;
-use super::monitor::PeerMonitor;
+use super::monitor::{MAX_LAG_PERIODS, PeerMonitor};
 use crate::engine::clients::gate::Gate;
 use crate::engine::clients::stream_buffer::StreamId;
 
 /// A stream with more unsent bytes is closed.
 const MAX_UNSENT_BYTES: usize = 64 * 1024 * 1024;
-/// A standby that lags this far counts as failed, although it makes progress.
-pub(super) const MAX_LAG_PERIODS: u32 = 80;
 /// The time between two busy notices.
 const BUSY_NOTICE_PERIODS: u32 = 4;
 /// A candidate that lags this far is not attached yet, because every output would wait as long.

@@ -8,22 +8,20 @@
 //!    the new stream needs no copy. Without the marker, the new primary releases nothing until it
 //!    has detached the old one.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, MemberIndex, OpenStream, StreamRecord};
 use leasehold_protocol::{
-    DelegationNumber, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, Height, LeaseInfo,
-    Time,
+    DelegationNumber, GroupEpoch, GroupId, GroupInfo, Height, LeaseInfo, Time,
 };
 use rustc_hash::FxHashMap;
 
-use super::group::Group;
+use super::group::{Group, Role, SwitchPlan};
 use super::groups::Groups;
-use super::monitor::LedgerPing;
+use super::pending_switches::PreparedSwitch;
 use super::stream::{Phase, Stream};
 use super::{MAX_SETUP_TIMEOUT_PERIODS, Standby, StandbyContext};
-use crate::engine::clients::gate::{GateIndex, GateMember};
+use crate::engine::clients::gate::GateIndex;
 use crate::engine::state::delegations::DelegationIndex;
 
 /// One group switches at a time, so that its clients' opens wait for no others. The next one starts
@@ -34,103 +32,6 @@ const MAX_REQUESTS: u32 = 3;
 const MAX_QUEUE_PERIODS: u32 = 3;
 /// After these 16 s, a drain moves the delegations that have not been switched.
 const MAX_DRAIN_BLOCKS: u64 = 40;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::engine) enum Role {
-    Primary,
-    Standby,
-}
-
-/// A primary's intent to give one group away, or to replace its standby.
-#[derive(Default)]
-pub(super) struct SwitchPlan {
-    /// The executor to which the ledger has asked to move one of the group's roles.
-    pub target: Option<(LeaseInfo, Role)>,
-    request_count: u32,
-}
-
-/// A standby's part of a switch, until its feed shows that.
-struct PreparedSwitch {
-    /// The stream in return.
-    stream: Stream,
-    /// The epoch that the switch would end.
-    epoch: GroupEpoch,
-    /// The stream was accepted, and the ledger has answered a ping since.
-    is_ready: bool,
-}
-
-/// The switches in which this executor has no `Group` at present.
-#[derive(Default)]
-pub(super) struct Switches {
-    prepared: BTreeMap<GroupId, PreparedSwitch>,
-    /// As the old primary: the stream whose marker the last outputs wait for.
-    retired: Vec<(Stream, GroupId, GateIndex)>,
-    /// While a switched group is being started: the members that the old primary has kept.
-    inherited: FxHashMap<DelegationNumber, MemberIndex>,
-    request_at: Time,
-    drain_height: Option<Height>,
-    /// The ledger has seen the drain, and named a target for each group whose standby is too busy.
-    is_drain_planned: bool,
-}
-
-impl Switches {
-    pub fn is_empty(&self) -> bool {
-        self.prepared.is_empty() && self.retired.is_empty()
-    }
-
-    pub fn iterate_streams(&self) -> impl Iterator<Item = &Stream> {
-        self.prepared.values().map(|it| &it.stream).chain(self.retired.iter().map(|it| &it.0))
-    }
-
-    pub fn iterate_streams_mut(
-        &mut self,
-    ) -> impl Iterator<Item = (&mut Stream, GroupId, Option<GateIndex>)> {
-        let prepared = self.prepared.iter_mut().map(|(&id, it)| (&mut it.stream, id, None));
-        prepared.chain(self.retired.iter_mut().map(|(stream, id, gate)| (stream, *id, Some(*gate))))
-    }
-
-    pub fn iterate_changes(&self) -> impl Iterator<Item = GroupChange> {
-        let ready = self.prepared.iter().filter(|(_, it)| it.is_ready);
-        ready.map(|(&group, it)| GroupChange {
-            group,
-            epoch: it.epoch,
-            action: GroupAction::Switch,
-        })
-    }
-
-    /// Follows every input and task.
-    pub fn check_streams(&mut self, context: &mut StandbyContext<'_>, ping: &mut LedgerPing) {
-        for PreparedSwitch { stream, is_ready, .. } in self.prepared.values_mut() {
-            *is_ready = stream.phase == Phase::Accepted
-                && ping.poll_answer(context, &mut stream.min_ping_id);
-        }
-        // A retired gate ends when its outputs have left, or its marker will not be acknowledged.
-        self.retired.retain(|(stream, _, index)| {
-            let is_waiting = context.channels.gates[(*index).into()].find_barrier().is_some()
-                && !stream.has_candidate_failed();
-            if !is_waiting {
-                context.channels.remove_gate(*index);
-            }
-            is_waiting
-        });
-    }
-
-    /// Gives a delegation its index in the old primary's replica. Returns false if it has none.
-    pub fn adopt_member(
-        &mut self,
-        context: &mut StandbyContext<'_>,
-        group: &mut Group,
-        index: DelegationIndex,
-    ) -> bool {
-        let delegation = &mut context.delegations[index];
-        let Some(member) = self.inherited.remove(&delegation.assignment.number) else {
-            return false;
-        };
-        group.members[member as usize] = index;
-        delegation.gate_member = Some(GateMember { gate: group.gate, member });
-        true
-    }
-}
 
 impl Standby {
     /// Starts the next step of each planned switch, in both roles.

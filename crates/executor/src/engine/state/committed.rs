@@ -8,13 +8,12 @@ use leasehold_machine::{DelegationMachine, Slot, SlotPosition, SlotProgress, cou
 use leasehold_model::Change;
 use leasehold_protocol::wire::Watermark;
 use leasehold_protocol::{
-    Assignment, Budget, Checkpoint, Grant, Height, KeyTable, PromotedMember, RecordIndex,
+    Assignment, Checkpoint, Grant, Height, KeyTable, ModelSlot, PromotedMember, RecordIndex,
     RecordSet, Sequence, SlotUpdate, apply_delta_in_place, truncate_checksum,
 };
 use smallvec::SmallVec;
 
 use super::prefetch::{PREFETCH_RATIO, prefetch_record_pages, prefetch_records};
-use crate::engine::checkpoints::modeler::Modeler;
 
 /// The hardware's prefetcher keeps up with a scan of a larger buffer.
 const MAX_PREFETCH_BYTES: usize = 16 * 1024;
@@ -131,8 +130,7 @@ impl CommittedState {
     pub fn encode_checkpoint(
         &self,
         machine: &DelegationMachine,
-        modeler: &mut Modeler,
-        budget: &Budget,
+        encode_delta: impl FnOnce(Change<'_>) -> (Bytes, Option<ModelSlot>),
     ) -> (Checkpoint, PendingState) {
         let (records, sequence) = (machine.get_records(), machine.get_sequence());
         prefetch_records(&self.records, MAX_PREFETCH_BYTES);
@@ -142,7 +140,7 @@ impl CommittedState {
         let mut base = Cow::Borrowed(&self.records);
         sources.iter().for_each(|sources| base.to_mut().select_records(sources));
         let change = Change { base: &base, current: records, transaction_count };
-        let (delta, model) = modeler.encode_delta(change, budget);
+        let (delta, model) = encode_delta(change);
         let mut slots: Vec<_> = (machine.get_slots().iter().enumerate())
             .filter_map(|(position, slot)| slot.compute_update(self.get_slot_progress(position)))
             .collect();

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::capacity::{Usage, count_credit_charge};
+use super::code_key::CodeKey;
 use super::committed::CommittedState;
 use super::ids::{ChannelAddress, GateIndex, GateMember};
 use super::prefetch::prefetch_record_pages;
@@ -20,7 +21,6 @@ use super::presence::SlotPresence;
 use super::recorder::Recorder;
 use super::timer::{LedgerClock, Timer};
 use super::update_log::UpdateLog;
-use crate::engine::programs::CodeKey;
 
 /// The cost of a snapshot without records, in bytes of other work.
 const SNAPSHOT_BYTES: usize = 512;

@@ -22,7 +22,7 @@ use super::delegation::{Delegation, MemberState};
 pub(in crate::engine) use super::ids::DelegationIndex;
 use super::schedule::{Schedule, Urgency};
 use super::timer::{LedgerClock, Timer};
-use crate::engine::checkpoints::packer::count_milliwrites;
+use super::write_costs::count_milliwrites;
 
 /// A delegation may have been idle since its last checkpoint, so no more than this or its checkpoint
 /// interval is assumed.

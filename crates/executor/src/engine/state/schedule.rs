@@ -11,7 +11,7 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Demand, DemandBucket, PerSize, SizeClass, Terms, Time};
 
 use super::ids::DelegationIndex;
-use crate::engine::checkpoints::packer::count_item_milliwrites;
+use super::write_costs::count_item_milliwrites;
 
 /// A delegation gets one explicit checkpoint per period, after a burst.
 const EXPLICIT_PERIOD: Duration = Duration::from_secs(1);

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::version_2;
 use crate::contents::Contents;
 use crate::delegation;
-use crate::records::PackedVersion;
+use crate::packed_version::PackedVersion;
 use crate::store::{Digest, compute_digest};
 
 pub const MAP_NAMES: &[&str; 14] = version_2::MAP_NAMES.first_chunk().expect("it has more maps");

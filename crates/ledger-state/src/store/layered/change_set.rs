@@ -1,13 +1,12 @@
 //! The changes of one block, and the Bloom filters by which a lookup skips them.
 
+use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
 
 use leasehold_protocol::Height;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::set_index::SetIndex;
 use crate::store::entry::PageHint;
 use crate::store::{ByteMap, Entry};
 
@@ -60,7 +59,7 @@ impl ChangeSet {
     }
 
     /// Returns the hashes of the keys and of their filtered prefixes.
-    fn list_hashes(&self) -> Vec<KeyHash> {
+    pub(super) fn list_hashes(&self) -> Vec<KeyHash> {
         let (mut hashes, mut previous_key) = (Vec::with_capacity(self.count_keys()), &[][..]);
         for key in self.iterate_keys() {
             let prefixes = iterate_filtered_prefixes(key);
@@ -109,7 +108,7 @@ impl KeyHash {
 pub struct KeyFilter(Box<[AtomicU64]>);
 
 impl KeyFilter {
-    fn new(keys: &[KeyHash], capacity: usize) -> Self {
+    pub(super) fn new(keys: &[KeyHash], capacity: usize) -> Self {
         let word_count = capacity.div_ceil(FILTER_KEYS_PER_WORD).next_power_of_two();
         let filter = Self((0..word_count).map(|_| AtomicU64::new(0)).collect());
         filter.insert_keys(keys);
@@ -144,12 +143,12 @@ pub struct FilterGroup {
 }
 
 impl FilterGroup {
-    fn new(first_height: Height, keys: &[KeyHash]) -> Self {
+    pub(super) fn new(first_height: Height, keys: &[KeyHash]) -> Self {
         let filter = KeyFilter::new(keys, (keys.len() * GROUP_BLOCKS).max(MIN_GROUP_KEYS));
         Self { filter, first_height, key_count: Mutex::new(keys.len()) }
     }
 
-    fn try_insert_keys(&self, height: Height, keys: &[KeyHash]) -> bool {
+    pub(super) fn try_insert_keys(&self, height: Height, keys: &[KeyHash]) -> bool {
         let mut key_count = self.key_count.lock().expect("no thread panics with the lock");
         let has_capacity = height < self.first_height + GROUP_BLOCKS as u64
             && *key_count + keys.len() <= self.filter.0.len() * FILTER_KEYS_PER_WORD;
@@ -158,26 +157,5 @@ impl FilterGroup {
             self.filter.insert_keys(keys);
         }
         has_capacity
-    }
-}
-
-/// The changes of the finished block at `height`.
-pub struct SealedSet {
-    pub height: Height,
-    pub changes: ChangeSet,
-    pub index: SetIndex,
-    pub byte_count: u64,
-    pub filter: KeyFilter,
-    pub group: Arc<FilterGroup>,
-}
-
-impl SealedSet {
-    pub fn new(height: Height, changes: ChangeSet, previous: Option<&Self>) -> Self {
-        let keys = changes.list_hashes();
-        let group =
-            previous.map(|set| &set.group).filter(|group| group.try_insert_keys(height, &keys));
-        let group = group.cloned().unwrap_or_else(|| FilterGroup::new(height, &keys).into());
-        let (index, filter) = (SetIndex::new(&changes), KeyFilter::new(&keys, keys.len()));
-        Self { height, changes, byte_count: index.count_page_bytes(), index, filter, group }
     }
 }

@@ -8,8 +8,7 @@ use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::{Mutex, MutexGuard};
 
-use super::record_store::{RangePart, RecordStore, StoreChange};
-use super::scan::compute_next_key;
+use super::record_store::{RangePart, RecordStore, StoreChange, compute_next_key};
 
 /// A prefix claim can find one run between any two of its records.
 const MAX_RANGE_COUNT: usize = 4 * leasehold_protocol::limits::MAX_RECORDS;

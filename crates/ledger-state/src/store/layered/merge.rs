@@ -10,10 +10,11 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use arc_swap::ArcSwap;
 use leasehold_protocol::Height;
 
-use super::change_set::{ChangeSet, SealedSet};
+use super::change_set::ChangeSet;
 use super::key_sample::KeySample;
 use super::record_store::RecordStore;
 use super::scan::Changes;
+use super::sealed_set::SealedSet;
 use super::stack::Stack;
 
 /// What all versions that descend from one base share.

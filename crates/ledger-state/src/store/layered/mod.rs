@@ -11,6 +11,7 @@ mod merge;
 mod open_changes;
 mod record_store;
 mod scan;
+mod sealed_set;
 mod set_index;
 mod stack;
 #[cfg(test)]
@@ -29,11 +30,11 @@ pub use self::cache::{LOCK_TAG, count_uncached_reads};
 use self::change_set::{KeyHash, iterate_filtered_prefixes};
 use self::merge::Version;
 use self::open_changes::OpenChanges;
-use self::record_store::expect_read;
 pub use self::record_store::{
     DurableMemoryStore, MAX_RANGE_DELETIONS, RangePart, RecordStore, StoreChange, read_range_pages,
 };
-use self::scan::{Changes, MAX_READ_PAGES, compute_next_key, compute_prefix_end};
+use self::record_store::{compute_next_key, expect_read};
+use self::scan::{Changes, MAX_READ_PAGES, compute_prefix_end};
 use self::stack::{Stack, StackCursor};
 pub use self::unmerged::UnmergedChanges;
 use super::entry::PageHint;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use leasehold_protocol::Height;
 
-use super::scan::compute_next_key;
 use crate::store::{ByteMap, Entry, Page, SharedPage};
 
 /// The lookups whose cache misses overlap.
@@ -201,4 +200,9 @@ impl RecordStore for DurableMemoryStore {
 /// A block's results must not depend on a failed read, so the process stops.
 pub(super) fn expect_read<T>(result: io::Result<T>) -> T {
     result.unwrap_or_else(|error| panic!("cannot read the record store: {error}"))
+}
+
+/// Returns the least key that is greater than `key`.
+pub fn compute_next_key(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
 }

@@ -6,7 +6,9 @@ use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use super::change_set::ChangeSet;
-use super::record_store::{MAX_RANGE_DELETIONS, RangePart, RecordStore, StoreChange, expect_read};
+use super::record_store::{
+    MAX_RANGE_DELETIONS, RangePart, RecordStore, StoreChange, compute_next_key, expect_read,
+};
 use crate::store::{ByteMap, Entry, Page, SharedPage};
 
 /// A scan reads one page first, since most are short, and then twice as many each time up to this.
@@ -14,11 +16,6 @@ pub const MAX_READ_PAGES: usize = 256;
 
 /// No UTF-8 has this byte or a greater one.
 pub const TEXT_END: u8 = 0xf8;
-
-/// Returns the least key that is greater than `key`.
-pub fn compute_next_key(key: &[u8]) -> Vec<u8> {
-    [key, &[0]].concat()
-}
 
 /// Returns the least key that is greater than all with `prefix`, or than all UTF-8 if that is empty.
 pub fn compute_prefix_end(prefix: &[u8]) -> Arc<[u8]> {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::change_set::{FilterGroup, KeyHash, SealedSet};
+use super::change_set::{FilterGroup, KeyHash};
 use super::record_store::{RecordStore, expect_read};
+use super::sealed_set::SealedSet;
 use super::set_index::Position;
 use crate::store::Entry;
 use crate::store::entry::PageHint;
