@@ -132,6 +132,7 @@ Its numbers describe the commit that it names. The [manual](../docs/README.md) d
 - [The fault suite on real processes](fault-suite.md)
 - [The load generator and the checker](load-generator-and-checker.md)
 - [Independent check](independent-check.md)
+- [A game built from the manual alone](manual-trial.md)
 - [Fuzzing](fuzzing.md)
 - [A crash in safe code](guard-pages.md)
 - [The drivers, read against their libraries](library-review.md)
