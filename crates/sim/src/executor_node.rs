@@ -163,6 +163,11 @@ impl ExecutorNode {
                 }
                 context.restore_commit_ids(&mut response);
                 context.checker.presence.record_reports(&response, context.now);
+                context.checker.revoke_requests.record_reports(
+                    context.now,
+                    self.process,
+                    &response,
+                );
                 context.write_trace(self.process, format_args!("<- {voter} {response:?}"));
                 self.engine.handle_ledger_response(voter, response, now);
             }
@@ -203,8 +208,10 @@ impl ExecutorNode {
         let status = self.engine.get_status(now);
         context.recorded_leases.extend(status.lease.map(|lease| (self.process, lease)));
         context.checker.record_feed_height(self.process, status.height);
-        context.checker.record_feed_time(self.process, status.height, context.now);
+        context.checker.record_feed_time(self.process, &status, context.now);
         context.checker.check_self_fence(&status);
+        let has_route = self.engine.has_ledger_route();
+        context.checker.revoke_requests.record_route(context.now, self.process, has_route);
         let applied_count = status.counters.applied_transactions;
         if std::mem::replace(&mut self.applied_count, applied_count) < applied_count {
             context.checker.check_lease_is_live(status.lease);
@@ -239,6 +246,11 @@ impl ExecutorNode {
                 }
                 LedgerAction::Send(voter, request) => {
                     if let Some(connection) = self.voter_connections[usize::from(voter)] {
+                        context.checker.revoke_requests.record_request(
+                            context.now,
+                            self.process,
+                            &request,
+                        );
                         let stale_commit = self.observe_request(context, &request);
                         for request in [request].into_iter().chain(stale_commit) {
                             context.send_payload(

@@ -40,6 +40,11 @@ impl Engine {
         self.voters.transfers.needs_small_packets(now)
     }
 
+    /// Whether a request for the leader would be sent now. Otherwise it waits for the next route.
+    pub fn has_ledger_route(&self) -> bool {
+        self.voters.find_route().is_some()
+    }
+
     /// `nonce` is that of the voter's `Hello`.
     pub fn handle_ledger_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
         self.echoes.record_connection(node, nonce);

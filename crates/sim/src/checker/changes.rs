@@ -27,6 +27,8 @@ type RecordMap = BTreeMap<String, Record>;
 pub struct SettledMirror {
     records: BTreeMap<String, Change>,
     state_hash: StateHash,
+    /// The unrestricted listing of that state.
+    listing: RecordMap,
 }
 
 impl From<&Change> for Record {
@@ -113,7 +115,8 @@ impl SettledMirror {
             Ok(())
         };
         state.visit_settled_records(insert_record).unwrap();
-        let mirror = Self { records, state_hash: state.get_hash() };
+        let listing = list_records(state, Viewer::Unrestricted);
+        let mirror = Self { records, state_hash: state.get_hash(), listing };
         let expected = list_records(state, Viewer::Anonymous);
         assert_eq!(mirror.copy_records(), expected, "P8: the first view is not a listing");
         mirror
@@ -161,16 +164,21 @@ impl SettledMirror {
             };
             assert!(is_correct, "P8: at height {height}, {key} is {expected:?}, and not {copy:?}");
         }
-        check_lineages(effects, [&before, &after, &listed]);
+        let old_listing =
+            std::mem::replace(&mut self.listing, list_records(state, Viewer::Unrestricted));
+        check_lineages(effects, [&before, &after, &listed], [&old_listing, &self.listing]);
         changes
     }
 }
 
 /// `before` and `after` are the mirror's records, and `listed` those of the block's state.
-fn check_lineages(effects: &BlockEffects, [before, after, listed]: [&RecordMap; 3]) {
+/// `old_records` and `records` are the unrestricted listings around the block.
+fn check_lineages(
+    effects: &BlockEffects,
+    [before, after, listed]: [&RecordMap; 3],
+    [old_records, records]: [&RecordMap; 2],
+) {
     let [old_values, values, current_values] = [before, after, listed].map(group_values);
-    let [old_records, records] =
-        effects.get_states().map(|state| list_records(state, Viewer::Unrestricted));
     for origin in BTreeSet::from_iter(values.keys().chain(current_values.keys()).copied()) {
         let [old_members, members] = effects.get_states().map(|state| find_members(state, origin));
         let mut old_credits = (old_records.iter())

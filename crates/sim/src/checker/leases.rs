@@ -124,7 +124,7 @@ impl Checker {
             );
             if end.reason == EndReason::Revoked
                 && end.is_reverted
-                && !self.revokes.is_reverted_on_request(number)
+                && !self.revoke_requests.is_reverted_on_request(number)
             {
                 let revoke = self.get_state_at(end.height - 1).find_revoke(number);
                 // A revoke that closes the recovery in the same block replaces the row's height.
@@ -190,8 +190,17 @@ impl Checker {
         has_two_slow_gaps(recent.map(|(_, &time)| time).chain([now]))
     }
 
-    pub fn record_feed_time(&mut self, executor: ProcessIndex, height: Height, now: Time) {
-        self.leases.feed_times.entry((executor, height)).or_insert(now);
+    pub fn record_feed_time(&mut self, executor: ProcessIndex, status: &EngineStatus, now: Time) {
+        let (times, key) = (&mut self.leases.feed_times, (executor, status.height));
+        if times.contains_key(&key) {
+            return;
+        }
+        if let Some((_, &previous_time)) = times.range((executor, Height::ZERO)..key).next_back()
+            && let Some(lease) = status.lease
+        {
+            self.presence.record_feed_gap(lease, now - previous_time);
+        }
+        times.insert(key, now);
     }
 
     /// Whether an executor has learned of `lease`.

@@ -17,6 +17,7 @@ mod recordings;
 mod recoveries;
 mod refusals;
 mod reservations;
+mod revoke_requests;
 mod revokes;
 mod rollbacks;
 mod scratch;
@@ -58,6 +59,7 @@ pub struct Checker {
     pub recordings: recordings::RecordingHistory,
     recoveries: recoveries::RecoveryHistory,
     pub refusals: refusals::RefusalHistory,
+    pub revoke_requests: revoke_requests::RevokeRequestHistory,
     pub revokes: revokes::RevokeHistory,
     pub seats: seats::Seats,
     unreachable: unreachable::UnreachableHistory,
@@ -67,6 +69,7 @@ pub struct Checker {
     pub presence: presence::PresenceHistory,
     pub messages: messages::MessageHistory,
     pub submissions: snapshots::SubmissionHistory,
+    watches: watches::WatchHistory,
     pub model: Model,
 }
 
@@ -89,6 +92,7 @@ impl Checker {
             recordings: Default::default(),
             recoveries: Default::default(),
             refusals: Default::default(),
+            revoke_requests: Default::default(),
             revokes: Default::default(),
             seats: Default::default(),
             unreachable: Default::default(),
@@ -98,6 +102,7 @@ impl Checker {
             presence: Default::default(),
             messages: Default::default(),
             submissions: Default::default(),
+            watches: Default::default(),
             model: Model::new(),
         }
     }

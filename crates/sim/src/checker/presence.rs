@@ -22,6 +22,8 @@ const TRUTH_TIMEOUT: Duration = Duration::from_millis(6500);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(14);
 /// A cause may precede the handle that learns of its disconnect by the executor's timeouts.
 const MAX_CAUSE_AGE: Duration = Duration::from_secs(30);
+/// After a longer wait for a block, an executor may have missed a report, and restarts its timeouts.
+const MAX_FEED_GAP: Duration = Duration::from_millis(1250);
 /// The workload uses only these.
 const SLOT_COUNT: SlotIndex = 3;
 
@@ -72,27 +74,31 @@ pub struct PresenceHistory {
     report_times: BTreeMap<DelegationNumber, Time>,
 }
 
+/// Returns the delegations that `response` reports as unreachable. A withdrawn revoke restores its report.
+pub(super) fn list_reports(response: &LedgerResponse) -> Vec<DelegationNumber> {
+    let find_number = |event: &LeaseEvent| match *event {
+        LeaseEvent::ReportedUnreachable(number) | LeaseEvent::RevokeWithdrawn(number) => {
+            Some(number)
+        }
+        _ => None,
+    };
+    match response {
+        LedgerResponse::ReportedUnreachable(numbers) => numbers.clone(),
+        LedgerResponse::FeedBlock { block, .. } => {
+            block.events.iter().filter_map(find_number).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 impl PresenceHistory {
     pub fn add_handle(&mut self, handle: Handle, now: Time) {
         self.handles.insert(handle, HandleHistory { start_time: now, ..HandleHistory::default() });
     }
 
-    /// `response` has reached an executor. A withdrawn revoke restores its report.
+    /// `response` has reached an executor.
     pub fn record_reports(&mut self, response: &LedgerResponse, now: Time) {
-        let find_number = |event: &LeaseEvent| match *event {
-            LeaseEvent::ReportedUnreachable(number) | LeaseEvent::RevokeWithdrawn(number) => {
-                Some(number)
-            }
-            _ => None,
-        };
-        let numbers = match response {
-            LedgerResponse::ReportedUnreachable(numbers) => numbers.clone(),
-            LedgerResponse::FeedBlock { block, .. } => {
-                block.events.iter().filter_map(find_number).collect()
-            }
-            _ => return,
-        };
-        self.report_times.extend(numbers.into_iter().map(|number| (number, now)));
+        self.report_times.extend(list_reports(response).into_iter().map(|number| (number, now)));
     }
 
     /// Notes a cause that may begin and end between two samples.
@@ -103,6 +109,16 @@ impl PresenceHistory {
     /// Follows each change of the handle's connection state.
     pub fn interrupt_service(&mut self, handle: Handle) {
         self.handles.entry(handle).or_default().service = None;
+    }
+
+    /// The executor of `lease` has received a block `gap` after the previous one. The samples of the
+    /// ledger miss the delay of its own feed.
+    pub(super) fn record_feed_gap(&mut self, lease: LeaseId, gap: Duration) {
+        if gap > MAX_FEED_GAP {
+            for history in self.handles.values_mut() {
+                history.service.take_if(|((_, server), _)| *server == lease);
+            }
+        }
     }
 
     pub fn check_event(

@@ -6,10 +6,11 @@ use leasehold_client_core::HandleId;
 use leasehold_ledger_state::RevokeAuthor;
 use leasehold_protocol::revoke_budget::RECENT_BLOCK_COUNT;
 use leasehold_protocol::{
-    Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId, Time,
+    Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId,
 };
 
 use super::Checker;
+use super::revoke_requests::find_decision_height;
 use crate::cluster::{ProcessIndex, parse_executor_name};
 use crate::context::Counters;
 
@@ -42,8 +43,6 @@ pub struct RevokeHistory {
     explicit_origins: BTreeSet<DelegationNumber>,
     /// The delegations that a block has revoked for their owner.
     final_numbers: BTreeSet<DelegationNumber>,
-    /// The delegations that their executor has reverted before the ledger's deadline.
-    requested_reverts: BTreeSet<DelegationNumber>,
     writers: BTreeMap<(ProcessIndex, HandleId), ServedWriter>,
     /// The last height at which a fault could delay what each executor sends to the ledger.
     outage_heights: BTreeMap<ProcessIndex, Height>,
@@ -66,7 +65,7 @@ fn count_blocks(
     heights.range((executor, start_height)..(executor + 1, Height::ZERO)).count() as u64
 }
 
-fn has_reverted_as_revoked(info: &DelegationInfo) -> bool {
+pub(super) fn has_reverted_as_revoked(info: &DelegationInfo) -> bool {
     info.end.as_ref().is_some_and(|end| end.is_reverted && end.reason == EndReason::Revoked)
 }
 
@@ -82,10 +81,6 @@ impl RevokeHistory {
                 self.final_numbers.extend(numbers.iter().filter(|&&number| !has_failed(number)));
             }
         }
-    }
-
-    pub(super) fn is_reverted_on_request(&self, number: DelegationNumber) -> bool {
-        self.requested_reverts.contains(&number)
     }
 
     pub fn remove_writer(&mut self, client: ProcessIndex, handle: HandleId) {
@@ -162,45 +157,11 @@ impl Checker {
         self.revokes.writers.insert((client, handle), writer);
     }
 
-    /// An executor reverts a delegation by itself only while blocks are slow. A final revoke
-    /// keeps the checks of its deadline. For any other, those of the recovery show that nothing is lost.
-    pub(super) fn check_requested_reverts(
-        &mut self,
-        now: Time,
-        infos: &[DelegationInfo],
-        transactions: &[(Body, Effect)],
-        counters: &mut Counters,
-    ) {
-        for (body, _) in transactions {
-            let Body::RevertUnreachable { lease, height, numbers, .. } = body else { continue };
-            let reverted = infos.iter().filter(|info| {
-                has_reverted_as_revoked(info)
-                    && info.assignment.lease == *lease
-                    && numbers.contains(&info.assignment.number)
-            });
-            for info in reverted {
-                let (number, executor) =
-                    (info.assignment.number, parse_executor_name(&info.executor));
-                let previous = self.get_state_at(self.get_height() - 1).find_revoke(number);
-                if previous.is_some_and(|revoke| revoke.author == RevokeAuthor::Principal) {
-                    continue;
-                }
-                assert!(
-                    self.has_slow_feed(executor, *height, now),
-                    "P5: {} reverts delegation {number} although blocks are prompt",
-                    info.executor
-                );
-                self.revokes.requested_reverts.insert(number);
-                *counters.entry("delegation.reverted_on_request").or_default() += 1;
-            }
-        }
-    }
-
     /// A revoke reverts a delegation only if the ledger is overloaded, or if its executor has a
     /// fault, together with an attached standby.
     fn check_hand_back(&self, info: &DelegationInfo) {
         let number = info.assignment.number;
-        if !has_reverted_as_revoked(info) || self.revokes.is_reverted_on_request(number) {
+        if !has_reverted_as_revoked(info) || self.revoke_requests.is_reverted_on_request(number) {
             return;
         }
         let revoke = self.get_state_at(self.get_height() - 1).find_revoke(number);
@@ -338,7 +299,8 @@ impl Checker {
             {
                 continue;
             }
-            let mut decision_height = find_decision_height(info, transactions)
+            let mut decision_height = (transactions.iter())
+                .find_map(|(body, _)| find_decision_height(info, body))
                 .expect("an executor's revoke started the revocation");
             if (0..=DECISION_BLOCKS)
                 .any(|delay| self.refusals.is_revoke_justified(number, decision_height + delay))
@@ -368,32 +330,4 @@ impl Checker {
             );
         }
     }
-}
-
-/// Returns the height that the executor's revoke of the delegation names.
-fn find_decision_height(info: &DelegationInfo, transactions: &[(Body, Effect)]) -> Option<Height> {
-    transactions.iter().find_map(|(body, _)| match body {
-        Body::RevokeUnreachable(revoke)
-            if revoke.owner == info.owner
-                && (revoke.numbers.as_ref())
-                    .map_or(revoke.lease == info.assignment.lease, |numbers| {
-                        numbers.contains(&info.assignment.number)
-                    }) =>
-        {
-            Some(revoke.height)
-        }
-        Body::RevertUnreachable { height, numbers, .. }
-            if numbers.contains(&info.assignment.number) =>
-        {
-            Some(*height)
-        }
-        Body::RevokeRange { lease, owner, height, first, last, kept }
-            if (*owner, *lease) == (info.owner, info.assignment.lease)
-                && (*first..=*last).contains(&info.assignment.number)
-                && !kept.contains(&info.assignment.number) =>
-        {
-            Some(*height)
-        }
-        _ => None,
-    })
 }

@@ -1,15 +1,23 @@
 //! P3 for watches: a copy of the records, updated with a watch block, equals the next listing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_ledger_state::{State, Viewer};
 use leasehold_protocol::{
-    Answer, Query, RecordMetadata, Records, Sequence, WatchBlock, WatchFilter,
+    Answer, Height, Query, RecordMetadata, Records, Sequence, WatchBlock, WatchFilter,
 };
 
 use super::Checker;
 
 type RecordMap = BTreeMap<String, (Option<Vec<u8>>, RecordMetadata)>;
+
+#[derive(Default)]
+pub struct WatchHistory {
+    /// The prefixes and heights whose watch block has been checked.
+    checked_blocks: BTreeSet<(String, Height)>,
+    /// The last listing of each prefix, from which the check of the next block starts.
+    listings: BTreeMap<String, (Height, RecordMap)>,
+}
 
 fn update_copy<'a>(copy: &mut RecordMap, keys: impl Iterator<Item = &'a str>, records: &Records) {
     for ((key, value), metadata) in keys.zip(records.values.iter()).zip(&records.metadata) {
@@ -41,7 +49,7 @@ fn list_records(state: &State, prefix: &str) -> RecordMap {
 
 impl Checker {
     /// The comparison with the committed block covers the session, the wire and the SDK.
-    pub fn check_received_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
+    pub fn check_received_watch_block(&mut self, filter: &WatchFilter, block: &WatchBlock) {
         let expected =
             self.get_block(block.height).effects.to_watch_block(filter, Viewer::Anonymous);
         assert_eq!(*block, expected, "P3: a watch differs from the committed block");
@@ -50,11 +58,17 @@ impl Checker {
         }
     }
 
-    /// `block` is that of an anonymous watch.
-    pub fn check_watch_block(&self, filter: &WatchFilter, block: &WatchBlock) {
+    /// `block` is the committed one for an anonymous watch.
+    pub fn check_watch_block(&mut self, filter: &WatchFilter, block: &WatchBlock) {
         let WatchFilter::Prefix(prefix) = filter else { panic!("only prefixes are watched") };
-        let [mut copy, expected] =
-            [block.height - 1, block.height].map(|it| list_records(self.get_state_at(it), prefix));
+        if !self.watches.checked_blocks.insert((prefix.clone(), block.height)) {
+            return;
+        }
+        let mut copy = match self.watches.listings.remove(prefix) {
+            Some((height, listing)) if height + 1 == block.height => listing,
+            _ => list_records(self.get_state_at(block.height - 1), prefix),
+        };
+        let expected = list_records(self.get_state_at(block.height), prefix);
         update_copy(&mut copy, block.keys.iter().map(String::as_str), &block.records);
         for key in copy.keys().chain(expected.keys()) {
             assert_eq!(
@@ -64,5 +78,6 @@ impl Checker {
                 block.height
             );
         }
+        self.watches.listings.insert(prefix.clone(), (block.height, expected));
     }
 }

@@ -83,7 +83,7 @@ impl Voters {
     }
 
     /// Returns the leader, or else the follower that can forward to it.
-    fn find_route(&self) -> Option<NodeIndex> {
+    pub fn find_route(&self) -> Option<NodeIndex> {
         self.leader.or_else(|| self.find_source())
     }
 
