@@ -36,7 +36,7 @@ A second guide, for spectators, was rejected: it would repeat three reference pa
 
 ## Findings in the product
 
-These were seen at the commits above.
+These were seen at the commits above. All but the last are fixed: that text is part of a block's results.
 
 - Without `archiveUrls`, `readRecording` fails with "history needs an archive, and there is none", and advises starting one, although the cluster has one.
 - The comments of `listRecords` in TypeScript and C# say that each page has its own height. Three pages with writes between them had one height, as the manual promises.

@@ -16,7 +16,7 @@ public sealed class Client(ClientOptions options) : IDisposable
     public async Task<Records> ReadAsync(IEnumerable<string> keys, ulong? minHeight = null, CancellationToken cancellation = default) =>
         new(await CallAsync<Fields>("read", new() { ["keys"] = keys, ["min_height"] = minHeight }, cancellation).ConfigureAwait(false));
 
-    /// <summary>Yields the records with the prefix in key order. Each page is read at its own height.</summary>
+    /// <summary>Yields the records with the prefix in key order. All pages are of one height.</summary>
     public IAsyncEnumerable<Records> ListRecordsAsync(string prefix, CancellationToken cancellation = default) =>
         driver.IterateStream("list_records", new() { ["prefix"] = prefix }, page => new Records(page), cancellation);
 

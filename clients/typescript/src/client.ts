@@ -101,7 +101,7 @@ export class Client {
     return new Records(await this.#call<RecordsFields>("read", { ...options, keys }));
   }
 
-  /** Yields the records with `prefix` in key order. Each page is read at its own height. */
+  /** Yields the records with `prefix` in key order. All pages are of one height. */
   async *listRecords(prefix: string): AsyncGenerator<Records> {
     for await (const page of this.#driver.iterateStream<RecordsFields>("list_records", { prefix }))
       yield new Records(page);

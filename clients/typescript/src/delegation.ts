@@ -1,5 +1,6 @@
 /** The application's view of a delegation. */
 
+import type { LeaseholdError } from "./errors.js";
 import type { ConnectionState, Handle, HandleEvent } from "./handle.js";
 import { guardMethods } from "./option-checks.js";
 import {
@@ -56,7 +57,7 @@ export class Delegation {
   }
 
   /** Resolves to the reason once the handle has closed and every transaction has its outcome. */
-  get closed(): Promise<Error> {
+  get closed(): Promise<LeaseholdError> {
     return this.#handle.closed.promise;
   }
 

@@ -38,7 +38,7 @@ export type HandleEvent =
   | { type: "replayed"; count: number; delegation: number }
   | { type: "ended"; delegation: DelegationInfo }
   /** The last event. After a finish its reason is an `EndedError`. */
-  | { type: "closed"; reason: Error };
+  | { type: "closed"; reason: LeaseholdError };
 
 type Listener = (event: HandleEvent) => void;
 
@@ -67,7 +67,7 @@ const closedHandles = new FinalizationRegistry<{ driver: Driver; id: number }>((
 
 export class Handle implements HandleListener {
   readonly listeners = new Set<Listener>();
-  readonly closed = createDeferred<Error>();
+  readonly closed = createDeferred<LeaseholdError>();
   /** The core reports both before the handle opens. */
   assignment!: Assignment;
   state!: State;
@@ -178,7 +178,7 @@ export class Handle implements HandleListener {
     }
   }
 
-  handleClientClosed(reason: Error): void {
+  handleClientClosed(reason: LeaseholdError): void {
     this.driver.listeners.delete(this.id);
     this.connectionState = "disconnected";
     const message = `the transaction's outcome is unknown: ${reason.message}`;

@@ -182,8 +182,8 @@ pub struct ArchiveStatus {
 pub fn create_no_archive_error(archives: &[&str]) -> Error {
     Error::Invalid(match archives {
         [] => {
-            "history needs an archive, and there is none: add `[[archive]]` to the host list, or \
-               start `leasehold dev` with `--archives 1`"
+            "history needs an archive, and none is configured: name it in the client's profile or \
+             options, add `[[archive]]` to the host list, or start `leasehold dev` with `--archives 1`"
                 .to_owned()
         }
         _ => ["this node is no archive: request history from ", &archives.join(" or ")].concat(),

@@ -60,7 +60,7 @@ export interface HandleListener {
   handleCommitted(last: number, delegation: number, sequence: number, height: number): void;
   handleFailed(first: number, last: number, error: Error): void;
   handleNotice(notice: unknown): void;
-  handleClientClosed(reason: Error): void;
+  handleClientClosed(reason: LeaseholdError): void;
 }
 
 export interface DriverOptions {
@@ -189,7 +189,7 @@ export class Driver {
     });
   }
 
-  #stopWork(reason: Error): void {
+  #stopWork(reason: LeaseholdError): void {
     Driver.#openDrivers.delete(this);
     this.#client = 0;
     clearTimeout(this.#timer);
