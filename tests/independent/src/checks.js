@@ -1,11 +1,12 @@
 /** One generator per promise. Each yields `[description, ...evidence]` for every violation. */
+import { DEPLOYMENT_CHECKS, summarizeDeployment } from "./deployment-checks.js";
 import {
   checkChangingKeys,
   checkPayments,
   checkPrograms,
   checkTokenScopes,
 } from "./feature-checks.js";
-import { groupBy, History, isActiveAt, listPairs } from "./history.js";
+import { countBy, groupBy, History, isActiveAt, listPairs } from "./history.js";
 import {
   checkBursts,
   checkJoins,
@@ -462,12 +463,6 @@ function* checkLiveness(history) {
 }
 
 function summarizeHistory(history) {
-  const countBy = (values, getKey) =>
-    Object.fromEntries(
-      groupBy(values, getKey)
-        .values()
-        .map((g) => [getKey(g[0]), g.length]),
-    );
   const getMedian = (values) => values.sort((a, b) => a - b)[values.length >> 1] ?? 0;
   const endTime = history.getEvents("faults_ended")[0]?.at ?? Infinity;
   const getLoaded = (type) => history.getEvents(type).filter(({ at }) => at < endTime);
@@ -632,6 +627,10 @@ export function checkHistory(events) {
   const formatFinding = ([description, ...evidence]) =>
     `${description} ${JSON.stringify(evidence)}`;
   const runCheck = ([name, check]) => [name, Array.from(check(history), formatFinding)];
-  const violations = Object.fromEntries(Object.entries(CHECKS).map(runCheck));
-  return { violations, summary: summarizeHistory(history) };
+  const { deployment } = history.getEvents("run")[0];
+  const checks = { ...CHECKS, ...(deployment && DEPLOYMENT_CHECKS) };
+  return {
+    violations: Object.fromEntries(Object.entries(checks).map(runCheck)),
+    summary: { ...summarizeHistory(history), ...(deployment && summarizeDeployment(history)) },
+  };
 }

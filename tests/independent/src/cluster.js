@@ -3,7 +3,7 @@ import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { closeSync, existsSync, openSync, readFileSync, writeFileSync } from "node:fs";
-import { cp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 import { parse, stringify } from "smol-toml";
@@ -13,9 +13,17 @@ import { fetchJson, waitUntil } from "./support.js";
 const SET_ASIDE_NAMES = ["damaged", "cut-tail"];
 const STOP_TIMEOUT_MS = 90000;
 
+/** `fs.cp` takes several turns of the busy event loop per file, which prolonged faults by a minute. */
+async function replaceDirectory(path, sourcePath) {
+  await promisify(execFile)("rm", ["-rf", path]);
+  if (sourcePath) await promisify(execFile)("cp", ["-a", sourcePath, path]);
+}
+
 export class Cluster {
+  /** The routes on which `setRouteImpaired` acts. */
+  impairedRoutes = IMPAIRED_ROUTES;
   #children = new Set();
-  #impairedRoutes = new Set();
+  #activeImpairments = new Set();
   #links = [];
   #proxy;
 
@@ -109,6 +117,10 @@ export class Cluster {
     return executor ? url.replace(host, executor.proxyAddresses[route]) : url;
   }
 
+  wrapLoadCommand(command) {
+    return command;
+  }
+
   spawnProcess([program, ...args], logPath) {
     const log = openSync(logPath, "a");
     const child = spawn(program, args.map(String), { stdio: ["ignore", log, log] });
@@ -142,13 +154,17 @@ export class Cluster {
 
   /** Copies the data directory of a stopped node, for a later `replaceDisk`. */
   async saveDisk(node) {
-    await rm(`${node.data_dir}.old`, { recursive: true, force: true });
-    await cp(node.data_dir, `${node.data_dir}.old`, { recursive: true });
+    await replaceDirectory(`${node.data_dir}.old`, node.data_dir);
   }
 
+  /** `disk` is "empty", "old", or "no_store" for one that has lost only the record store. */
   async replaceDisk(node, disk) {
-    await rm(node.data_dir, { recursive: true });
-    if (disk === "old") await cp(`${node.data_dir}.old`, node.data_dir, { recursive: true });
+    if (disk === "no_store") {
+      const names = (await readdir(node.data_dir)).filter((name) => name.startsWith("store-"));
+      for (const name of names) await replaceDirectory(`${node.data_dir}/${name}`);
+    } else {
+      await replaceDirectory(node.data_dir, disk === "old" && `${node.data_dir}.old`);
+    }
   }
 
   /** Inverts one bit of the newest file that ends with `suffix`, or of the log if there is no such file. */
@@ -186,44 +202,44 @@ export class Cluster {
   /** Cuts `nodes` from the voters, or heals them. Executors and clients still reach a cut voter. */
   setIsolated(nodes, isIsolated) {
     nodes.forEach((node) => (node.isIsolated = isIsolated));
-    this.#updateProxy();
+    this.updateLinks();
   }
 
   /** Cuts `executor` from the voters with the names `voterNames`, and heals its other links. */
   setCutVoters(executor, voterNames) {
     executor.cutVoterNames = voterNames;
-    this.#updateProxy();
+    this.updateLinks();
   }
 
   setCutFromClients(executor, isCut) {
     executor.isCutFromClients = isCut;
-    this.#updateProxy();
+    this.updateLinks();
   }
 
   /** Congests the links between `executor` and the voters, or heals them. */
   setCongested(executor, isCongested) {
     executor.isCongested = isCongested;
-    this.#updateProxy();
+    this.updateLinks();
   }
 
   setCutFromExecutors(executor, isCut) {
     executor.isCutFromExecutors = isCut;
-    this.#updateProxy();
+    this.updateLinks();
   }
 
   /** Drops the `inbound` or the `outbound` bytes of `executor`, or heals it without a `direction`. */
   setOneWayCut(executor, direction) {
     executor.cutDirection = direction;
-    this.#updateProxy();
+    this.updateLinks();
   }
 
   setRouteImpaired(route, isImpaired) {
-    if (isImpaired) this.#impairedRoutes.add(route);
-    else this.#impairedRoutes.delete(route);
-    this.#updateProxy();
+    if (isImpaired) this.#activeImpairments.add(route);
+    else this.#activeImpairments.delete(route);
+    this.updateLinks();
   }
 
-  #updateProxy() {
+  updateLinks() {
     const getNode = (name) => this.nodes.find((node) => node.name === name);
     const isCut = (link) => {
       const [source, target] = [getNode(link.source), getNode(link.target)];
@@ -234,7 +250,7 @@ export class Cluster {
     };
     const getImpairment = ({ route, source, target }) => {
       if (getNode(source)?.isCongested && getNode(target).role === "ledger") return "congested";
-      return this.#impairedRoutes.has(route) ? route : undefined;
+      return this.#activeImpairments.has(route) ? route : undefined;
     };
     const getOneWayCut = ({ route, source, target }) => {
       const executor = [source, target].map(getNode).find((node) => node?.cutDirection);

@@ -1,4 +1,5 @@
 /** Injects one sequence of faults into the ledger and, concurrently, one into the executors. */
+import { groupBy } from "./history.js";
 import { createRandom, sleep, waitUntil } from "./support.js";
 
 /** `count` voters are hit, the leader first unless `sparesLeader`. `disk` and `corruption` apply to two. */
@@ -23,6 +24,7 @@ const LEDGER_FAULTS = [
   { action: "partition", count: 2 },
   { action: "partition", count: 5 },
 ];
+const STORE_FAULTS = [2, 5].map((count) => ({ action: "kill", count, disk: "no_store" }));
 const EXECUTOR_FAULTS = [
   { action: "kill", durationMs: 9000 },
   { action: "kill", durationMs: 200 },
@@ -60,7 +62,10 @@ async function cutFromLeader(cluster, executor, durationMs) {
   cluster.setCutVoters(executor, []);
 }
 
-async function injectFault(context, nodes, { action, disk, corruption, durationMs }, random) {
+/** `fault.diskNodes`, by default the first two of `nodes`, get the `disk` or the `corruption`. */
+export async function injectFault(context, nodes, fault, random) {
+  const { action, disk, corruption, durationMs, zone } = fault;
+  const { diskNodes = nodes.filter((node) => node.data_dir).slice(0, 2) } = fault;
   const { cluster, recordEvent } = context;
   const corruptFiles = new Map();
   const changeDisk = async (node) => {
@@ -85,6 +90,10 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
     cluster.setIsolated(nodes, true);
     await sleep(durationMs);
     cluster.setIsolated(nodes, false);
+  } else if (action === "disconnect") {
+    cluster.setDisconnected(nodes, true);
+    await sleep(durationMs);
+    cluster.setDisconnected(nodes, false);
   } else if (action === "cut_from_executors" || action === "isolate") {
     cluster.setIsolated(nodes, action === "isolate");
     cluster.setCutFromExecutors(nodes[0], true);
@@ -107,14 +116,14 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
     const signal = action === "drain" ? "SIGTERM" : "SIGKILL";
     const [exitCode] = await Promise.all(nodes.map((node) => cluster.stopNode(node, signal)));
     if (action === "drain") recordEvent("drain", { node: names[0], start, exitCode });
-    const diskChanges = nodes
-      .filter((node) => node.data_dir)
-      .slice(0, 2)
-      .map(changeDisk);
-    await Promise.all([sleep(durationMs), ...diskChanges]);
+    await Promise.all([sleep(durationMs), ...diskNodes.map(changeDisk)]);
     nodes.forEach((node) => cluster.startNode(node));
   }
-  recordEvent("fault", { action, disk, nodes: names, start });
+  // The checks of P4 and P6 expect one executor per event.
+  const getGroup = (name) => (name.startsWith("executor") ? name : name.split("-")[0]);
+  for (const group of groupBy(names, getGroup).values()) {
+    recordEvent("fault", { action, disk, zone, nodes: group, start });
+  }
   await cluster.waitUntilReady(nodes);
   for (const [node, fields] of corruptFiles) {
     const setAsideFiles = await cluster.listSetAsideFiles(node);
@@ -122,10 +131,17 @@ async function injectFault(context, nodes, { action, disk, corruption, durationM
   }
 }
 
-/** Uses every fault before it repeats one. It begins with `faults[0]`, so short runs have a kill. */
-async function runSequence(context, name, faults, deadline, resolveFault) {
-  const random = createRandom(`${context.seed}/${name}`);
-  const queue = [faults[0], ...random.shuffle(faults.slice(1))];
+/**
+ * Uses every fault before it repeats one, also across calls with one `name`. It begins with
+ * `faults[0]`, so short runs have a kill.
+ */
+export async function runSequence(context, name, faults, deadline, resolveFault) {
+  const createSequence = (random) => ({
+    random,
+    queue: [faults[0], ...random.shuffle(faults.slice(1))],
+  });
+  context.sequences[name] ??= createSequence(createRandom(`${context.seed}/${name}`));
+  const { random, queue } = context.sequences[name];
   for (;;) {
     await sleep(2000 + random.drawInteger(5000));
     if (performance.now() >= deadline) return;
@@ -139,9 +155,13 @@ async function runSequence(context, name, faults, deadline, resolveFault) {
 export async function runFaults(context, durationMs) {
   const { cluster } = context;
   const deadline = performance.now() + durationMs;
-  const executorFaults = [...EXECUTOR_FAULTS, ...(cluster.hasPeerLinks ? PEER_FAULTS : [])];
+  const executorFaults = [...EXECUTOR_FAULTS, ...(cluster.hasPeerLinks ? PEER_FAULTS : [])].filter(
+    // Only the proxies can congest a link.
+    ({ action }) => !(context.isDeployment && action.endsWith("_congested")),
+  );
+  const ledgerFaults = [...LEDGER_FAULTS, ...(context.isDeployment ? STORE_FAULTS : [])];
   await Promise.all([
-    runSequence(context, "ledger", LEDGER_FAULTS, deadline, async (fault, random) => {
+    runSequence(context, "ledger", ledgerFaults, deadline, async (fault, random) => {
       const leader = await waitUntil("a leader", 60000, () => cluster.findLeader());
       const followers = random.shuffle(cluster.voters.filter((node) => node !== leader));
       const nodes = (fault.sparesLeader ? followers : [leader, ...followers]).slice(0, fault.count);

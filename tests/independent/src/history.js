@@ -18,6 +18,11 @@ export function groupBy(values, getKey) {
   return { get: (key) => groups.get(key) ?? [], values: () => [...groups.values()] };
 }
 
+export function countBy(values, getKey) {
+  const groups = groupBy(values, getKey).values();
+  return Object.fromEntries(groups.map((group) => [getKey(group[0]), group.length]));
+}
+
 export function* listPairs(values) {
   for (let index = 1; index < values.length; index++) yield [values[index - 1], values[index]];
 }
@@ -159,7 +164,8 @@ export class History {
   /** The intervals without three voters that have no fault and have recovered from their last. */
   #findOutages() {
     const changes = [];
-    for (const statuses of groupBy(this.getEvents("status"), (status) => status.node).values()) {
+    const voterStatuses = this.getEvents("status").filter(({ node }) => node.startsWith("ledger"));
+    for (const statuses of groupBy(voterStatuses, (status) => status.node).values()) {
       for (const { action, start, at } of this.faultsByNode.get(statuses[0].node)) {
         const recovery = statuses.find((status) => status.at > at && status.role !== "recovering");
         const end = ["kill", "drain"].includes(action) ? (recovery?.at ?? Infinity) : at;

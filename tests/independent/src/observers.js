@@ -33,7 +33,7 @@ async function readOverCommandLine(context, table) {
   recordJsonRead(context, table, JSON.parse(output), { source: "cli", start });
 }
 
-async function repeatAction(context, intervalMs, action) {
+export async function repeatAction(context, intervalMs, action) {
   while (!context.isDone) {
     // A refusal or a failed command is no answer, so there is nothing to check.
     await action().catch((error) => {

@@ -58,7 +58,9 @@ export function* checkStandbys(history) {
       .getEvents("placement")
       .find((p) => p.height === delegation.endedHeight - 1);
     const standby = last?.delegations[delegation.number]?.[1];
-    if (standby && !hasFault(history, standby, last.at - 15000, last.at, stopsProcess)) {
+    // An outage can separate the sample from the expiry, and the standby can fail with it.
+    const end = timeline.getTime(delegation.endedHeight);
+    if (standby && !hasFault(history, standby, last.at - 15000, end, stopsProcess)) {
       yield ["reverted with an attached standby", delegation, standby];
     }
   }
@@ -85,14 +87,17 @@ export function* checkDrains(history) {
   }
 }
 
-/** The replica has no fault, so it serves default reads whenever three voters run. */
+/** A replica without a fault serves default reads whenever three voters run. */
 export function* checkReplicas(history) {
   const reads = history.getEvents("read").filter(({ source }) => source?.startsWith("replica"));
   const [end] = history.getEvents("faults_ended");
   for (const replicaReads of groupBy(reads, ({ source }) => source).values()) {
     const times = [...replicaReads.map(({ at }) => at).filter((at) => at < end.at), end.at];
     for (const [start, at] of listPairs(times)) {
-      if (history.getQuorumTime(start, at) > MAX_REPLICA_SILENCE_MS) {
+      const faults = history.faultsByNode.get(replicaReads[0].source);
+      const faultEnds = faults.filter((fault) => fault.start < at).map((fault) => fault.at);
+      const healthyStart = Math.min(at, Math.max(start, ...faultEnds));
+      if (history.getQuorumTime(healthyStart, at) > MAX_REPLICA_SILENCE_MS) {
         yield ["a replica served no default read", replicaReads[0].source, { start, at }];
       }
     }

@@ -682,6 +682,17 @@ test("P2 accepts the refusal of a direct write during a reservation", () => {
   assert.deepEqual(checkEvents(events)["P2 single writer"], []);
 });
 
+test("P6 excuses a standby's fault only if it began before the expiry was seen", () => {
+  const countFindings = (start) => {
+    const events = createHistory();
+    revertProtectedMatch(events);
+    events.standbyFault = { ...events.fault, nodes: ["executor-2"], start };
+    return checkEvents(events)["P6 standbys"].filter((text) => /attached standby/.test(text))
+      .length;
+  };
+  assert.deepEqual([6999, 7000].map(countFindings), [0, 1]);
+});
+
 test("every check has an alteration", () => {
   assert.deepEqual([...new Set(ALTERATIONS.map(([check]) => check))], Object.keys(CHECKS));
 });
