@@ -157,3 +157,11 @@ Each cell is one run of 1,000 matches on a busy machine, with 30 s at two thirds
 
 So no timeout keeps the protection under heavy loss, and a longer one would lengthen every real failover. What remains untried is a sign of life that does not share the stream's connection, and
 writers that slow down before the queue overflows.
+
+## Everything on, and a million players, in three zones
+
+One machine of 32 cores leaves two questions.
+
+1. `live-game` passes one run of three there, and is short of processor time. Does it meet its limits in seconds when each node has its own machine, with TLS and a round trip between three zones?
+2. `million-players` has no verdict, and has never run on more than 8 executors. With 1,000, and a standby for a tenth of the matches, is the lag within 1.25 times its floor,
+   and does the loss of the leader's zone roll back a match that had a standby? One machine cannot show whether the leader's link carries 1,000 executors through that loss.
