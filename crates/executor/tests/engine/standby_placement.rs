@@ -172,3 +172,31 @@ fn continues_the_checkpoint_interval_across_a_switch() {
     assert_eq!(drain_primary(&mut cluster, assignment), 1);
     assert_eq!(cluster.read_value().unwrap(), b"due");
 }
+
+#[test]
+fn keeps_the_age_of_inherited_transactions_under_overload() {
+    const STANDBY: usize = 1;
+    let mut cluster = Cluster::new(2);
+    let assignments = [PRIMARY, STANDBY]
+        .map(|executor| delegate_to(&mut cluster, &format!("m{executor}"), executor));
+    cluster.run_blocks(2);
+    let credit = cluster.executors[STANDBY].credit;
+    let _writers = [PRIMARY, STANDBY].map(|executor| {
+        cluster.executors[executor].credit = 0;
+        let open = create_open(assignments[executor]);
+        let mut writer = cluster.open_channel(executor, open).unwrap().0;
+        cluster.apply_put(executor, &mut writer, b"old");
+        writer
+    });
+    // A round of checkpoints takes 16 s, and reaches only the standby's own delegation.
+    cluster.run_blocks(40);
+    cluster.executors[STANDBY].credit = credit;
+    cluster.run_blocks(2);
+    cluster.executors[STANDBY].credit = 0;
+    assert_eq!(cluster.executors[STANDBY].demand.backlogs.small.periodic, []);
+
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(4);
+    let buckets = &cluster.executors[STANDBY].demand.backlogs.small.periodic;
+    assert!(buckets[0].weighted_age_ms >= 16_000, "{buckets:?}");
+}

@@ -24,8 +24,8 @@ use super::schedule::{Schedule, Urgency};
 use super::timer::{LedgerClock, Timer};
 use super::write_costs::count_milliwrites;
 
-/// A delegation may have been idle since its last checkpoint, so no more than this or its checkpoint
-/// interval is assumed.
+/// A delegation may have been idle since its last checkpoint, so no more than this, its checkpoint
+/// interval or the executor's latest commit lag is assumed.
 const MAX_INHERITED_AGE_BLOCKS: u64 = 10;
 
 /// One stay of a delegation in the table. Whatever can outlast that stay refers to it by this.
@@ -163,8 +163,9 @@ impl Delegations {
         if is_changed {
             // The uncommitted transactions are at most as old as the last checkpoint.
             let interval = Duration::from_millis(member.notice.terms.checkpoint_interval_ms.into());
+            let max_age = interval.max(self.schedule.latest_commit_lag);
             let block_count = (height.count_since(member.committed_height))
-                .min(MAX_INHERITED_AGE_BLOCKS.max(count_blocks(interval)));
+                .min(MAX_INHERITED_AGE_BLOCKS.max(count_blocks(max_age)));
             self.schedule.mark_changed(index, 0, now - BLOCK_TIME * block_count as u32);
         }
         if is_finished {

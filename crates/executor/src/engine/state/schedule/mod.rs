@@ -216,6 +216,8 @@ pub(in crate::engine) struct Schedule {
     oldest_committed_at: Option<Time>,
     /// The value for the next `Commit::commit_lag_ms`.
     commit_lag_ms: u32,
+    /// The greatest lag in the last block with a checkpoint. Under overload it is one round.
+    pub latest_commit_lag: Duration,
     /// What periodic checkpoints lack of `PERIODIC_PERCENT`, in hundredths of a milliwrite.
     periodic_deficit: i64,
     /// The cost of a checkpoint that has only the holders' ranks.
@@ -424,7 +426,8 @@ impl Schedule {
         /// Takes four bytes of a commit.
         const MAX_LAG_MS: u128 = (1 << 28) - 1;
         if let Some(applied_at) = self.oldest_committed_at.take() {
-            self.record_commit_lag((now - applied_at).as_millis().min(MAX_LAG_MS) as u32);
+            self.latest_commit_lag = now - applied_at;
+            self.record_commit_lag(self.latest_commit_lag.as_millis().min(MAX_LAG_MS) as u32);
         }
     }
 

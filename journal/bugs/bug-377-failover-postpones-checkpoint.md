@@ -1,0 +1,9 @@
+# Bug 377: under overload, a failover postponed a checkpoint by most of a round
+
+- **Found by** the loss of a zone in [`distributed/million-players`](../separate-machines.md#a-million-players).
+- **Symptom.** A round of checkpoints took 18.5 s, but the ticks of promoted matches waited for up to 40 s.
+- **Cause.** A new primary counted inherited transactions as at most 4 s old, or one checkpoint interval ([bug 86](bug-86-switch-targets.md)), because the delegation may have been idle since its last checkpoint. Credits go by age, so the match went to the end of the round.
+- **Fix.** The limit is also at least the executor's own latest commit lag. Credits make that equal on all executors.
+- **Rejected.** The primary's heartbeat could carry its oldest change, but that changes the stream's format and scans all delegations per heartbeat. Without any limit, an idle delegation would report hours of lag and raise the alert.
+- **Limit.** An executor that has committed no checkpoint yet knows no lag, and still assumes 4 s.
+- **Test.** `keeps_the_age_of_inherited_transactions_under_overload` in `crates/executor/tests/engine/standby_placement.rs`.
