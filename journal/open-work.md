@@ -10,7 +10,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - On an uplink of 80 kbit/s that clients share, each recovered match's snapshot delays the renewals by 3 s, which can cost the new lease too ([bug 245](bugs/bug-245-slowdown-with-deep-queue.md#the-cases-later-failures)).
   An executor declines the recovery of a delegation with a standby that it had not loaded when its lease expired, although nothing was applied. A handle without `auto_resume` then closes.
-- Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player.
+- Utilization discounts socket calls, so admission and its reserve underestimate matches with a connection per player. With TLS and large ticks, every saturated executor reports 50 to 60%, so rebalancing cannot tell them apart ([runs](separate-machines.md#everything-on)).
 - Admission assumes that new delegations cost what running ones do. Rebalancing weighs groups by their size and moves by their bytes. An empty executor takes only about 200 delegations in its first 4 s.
 - On a strict budget, a mass revoke among many served matches with alternating numbers, or its withdrawal, costs a write per match of the smaller set (bug 172).
 - Only their size limits bound the work of a checkpoint, an `Extend` and a promotion.

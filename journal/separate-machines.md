@@ -165,3 +165,60 @@ One machine of 32 cores leaves two questions.
 1. `live-game` passes one run of three there, and is short of processor time. Does it meet its limits in seconds when each node has its own machine, with TLS and a round trip between three zones?
 2. `million-players` has no verdict, and has never run on more than 8 executors. With 1,000, and a standby for a tenth of the matches, is the lag within 1.25 times its floor,
    and does the loss of the leader's zone roll back a match that had a standby? One machine cannot show whether the leader's link carries 1,000 executors through that loss.
+
+All runs use TLS, five voters of 8 cores in the zones a, a, b, b and c, and 12 generator machines of 4 cores. The round trip between idle machines is about 2 ms, and no delay was added.
+Each was first rehearsed at 1/200 of its size in network namespaces. In one rehearsal the executors of two zones died, and the merge reported 37 `protected_reverts`, so that check can fail when faults are not announced.
+
+### Everything on
+
+The scenario is `live-game` with its limits and faults. Each executor has its own machine, and the fault of `executor_busiest` hits an executor that was chosen before the run. Every run is valid, and has no violation, revert or lost tick.
+
+| Code | Executors | p99 lag (1.0 s) | Join (1.25 s) | Leave (1.0 s) | Direct write (0.7 s) | Longest pause (1.0 s) | Ticks (99.5%) | p99 ack |
+|---|---|---|---|---|---|---|---|---|
+| `87d9b86c` | 8, on 6 cores each | **1.05 s** | **1.55 s** | **1.87 s** | 0.57 s | **2.32 s** | 99.60% | 1,524 ms |
+| `87d9b86c` | 16, on 4 cores each | 0.86 s | 1.11 s | 0.83 s | 0.49 s | **1.22 s** | 99.97% | 86 ms |
+
+**Eight executors are too few with TLS on these machines.** Each receives 170 MB/s and sends 90 MB/s, and its event loop used 0.8 to 0.9 cores before the first fault, of which 0.2 were in the kernel. The hosts withheld up to 2 cores of a machine.
+After a fault the survivors refused 128,000 ticks as `overloaded`, and up to 20% of the checkpoints missed their seal. The ledger was not the limit: a voter used about 2 of 8 cores, and the leader sent 55 MB/s.
+With 16 executors a loop used 0.65 cores, since it batches less. In a profile of one, the model's encoder had 12%, copying 9% and AES 5%, so no single function would halve that.
+
+**Utilization hides the differences between saturated executors.** Socket calls and checkpoints count by 0.3, so a loop that is always busy reports 50 to 60% until it refuses transactions. One executor with 8,000 matches and 1,800 replicas reported 52%,
+and at the same time another with 4,200 and 5,400 reported 54%. So rebalancing left them unequal for 20 s. The factor also decides admission, and was not changed.
+
+**The pause of 1.22 s** is not from an injected fault: those paused matches for at most 0.27 s (kill), 0.09 s (drain) and 0.67 s (isolation). It fell into the warm-up, which `longest_pause_s` includes.
+The host of one standby withheld 2.0 to 2.5 of its 4 cores at that time. That standby heard nothing from one primary, and took over its 682 matches.
+
+### A million players
+
+`distributed/million-players`, with 50 executors on each of 20 machines. Zone a has the leader, another voter and 350 executors. It is cut off silently, loses its processes a second later, and returns after 25 s.
+The voters' unsynced writes survive. The 20 million records take 4 minutes to write, and 6.7 GiB of a voter's disk. All matches had started after 160 s.
+
+| Code | Cores per executor machine | p99 lag (18.2 s) | Each second's p99 before the fault | Worst lag | Reverts, and those with a standby | Writable, resumed | Needless standby changes |
+|---|---|---|---|---|---|---|---|
+| `87d9b86c` | 4 | **19.4 s** | 18.2 to 18.7 s | 40.5 s | 62,817 and 0 | 8.8 s, 14.8 s | 107 |
+
+The run is valid, and has no violation and no healthy revert in 8.6 million reads, 100 million final records and 1,193 blocks. A voter had at most 5.7 GiB. The worst lag is [bug 377](bugs/bug-377-failover-postpones-checkpoint.md).
+Of the first 100 needless changes, all involve one machine whose host withheld 1.6 of its 4 cores.
+
+**The leader's link is not the limit.** The leader sent 32 MB/s and used 1.3 cores, and before the fault the blocks were full and 0.40 s apart. So replicas and archives still follow the leader. The budget is the limit:
+
+| Use | Writes/s | One round, with this and the rows above |
+|---|---|---|
+| 600 changed bytes per checkpoint | 1,599 | 14.6 s, the floor |
+| New delegations; direct writes | 191; 82 | 17.0 s |
+| About 18 bytes of header and delta framing per checkpoint | 48 | 17.5 s |
+| About 128 bytes per commit, and empty renewals | 64 | 18.1 s |
+| Left unused | 16 | 18.3 s |
+
+Eight executors have almost none of the fourth row, and had 17.6 s on one machine. So on 1,000 the lag is at its limit before any fault.
+
+The loss of the zone then raised it to 21 s for about 15 s. The election stopped the blocks for 1.4 s. The blocks that reverted 62,817 matches took up to 0.8 s each. And 1,988 changes of standbys, 350 expiries and 1,076 writes of resumes took 1.7 s of the budget.
+
+| Option | Verdict |
+|---|---|
+| A lower tick rate | Rejected. The lag counts from a match's first tick after its checkpoint, so at 0.25 ticks a second it would be about 1.5 s shorter with the same round. |
+| Batch new delegations whenever blocks are full | Not built. It saves 42 writes/s, or 0.45 s, and a client with 8 starts a second would wait 0.5 s for each batch. |
+| Commits without their signer and chain ID | Not built. It saves 20 writes/s, or 0.2 s, and decoding would need the state ([start rate](start-rate.md#the-roofline-of-the-lag)). |
+| Bundle changes of standbys, as commits are | Not built. Each takes a whole write, so this saves about 1 s of budget in a zone's loss. It changes the block format and the budget's rules. |
+
+By calculation, the limit needs about all of the last three.
