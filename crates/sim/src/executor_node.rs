@@ -206,7 +206,9 @@ impl ExecutorNode {
 
     pub fn flush_outputs(&mut self, context: &mut Context, now: Time) {
         let status = self.engine.get_status(now);
-        context.recorded_leases.extend(status.lease.map(|lease| (self.process, lease)));
+        if let Some(lease) = status.lease {
+            context.recorded_leases.entry(self.process).or_insert(lease);
+        }
         context.checker.record_feed_height(self.process, status.height);
         context.checker.record_feed_time(self.process, &status, context.now);
         context.checker.check_self_fence(&status);

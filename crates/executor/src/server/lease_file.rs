@@ -1,6 +1,6 @@
 //! Proves that the process which held a lease is dead, so that the ledger need not wait for it.
 //!
-//! An executor locks this file for as long as it runs, and records its lease in it. The kernel
+//! An executor locks this file for as long as it runs, and records its first lease in it. The kernel
 //! releases the lock only after the process's last thread has ended, so a paused process keeps it.
 //! The record names the boot and the inode, because the lock on a copy, on a recreated file or on
 //! another machine's view of a shared one says nothing about the process that wrote it.
@@ -25,9 +25,9 @@ const MAX_RECORD_BYTES: u64 = 256;
 
 /// Must outlive the last use of the lease.
 pub(super) struct LeaseFile {
-    /// The lease of the dead process that held the lock before.
+    /// The first lease of the dead process that held the lock before.
     pub predecessor: Option<LeaseId>,
-    recorded_lease: Option<LeaseId>,
+    has_record: bool,
     /// A thread of its own writes them, so that a slow disk cannot delay the event loop.
     leases: mpsc::Sender<LeaseId>,
     _locked_file: Arc<File>,
@@ -75,12 +75,13 @@ impl LeaseFile {
                 }
             }
         })?;
-        Ok(Some(Self { predecessor, recorded_lease: None, leases, _locked_file: file }))
+        Ok(Some(Self { predecessor, has_record: false, leases, _locked_file: file }))
     }
 
-    /// Does nothing unless `lease` is new.
+    /// Records only the first lease. The ledger identifies a process by it, and so also finds a later
+    /// lease that the process registered but never learned of.
     pub fn record_lease(&mut self, lease: LeaseId) {
-        if self.recorded_lease.replace(lease) != Some(lease) {
+        if !std::mem::replace(&mut self.has_record, true) {
             self.leases.send(lease).expect("the thread runs while the file is open");
         }
     }
@@ -127,6 +128,7 @@ mod tests {
     fn hold_lease(path: &Path, lease: u64) -> LeaseFile {
         let mut file = LeaseFile::open(path, CHAIN_ID).unwrap().unwrap();
         file.record_lease(LeaseId(lease));
+        file.record_lease(LeaseId(lease + 1));
         while !fs::read_to_string(path).unwrap().starts_with(&format!("1 {lease} ")) {
             thread::yield_now();
         }
@@ -138,7 +140,7 @@ mod tests {
     }
 
     #[test]
-    fn names_the_last_lease_once_its_holder_has_released_the_lock() {
+    fn names_the_first_lease_once_its_holder_has_released_the_lock() {
         let directory = tempfile::tempdir().unwrap();
         let path = &directory.path().join("new/lease");
         drop(hold_lease(path, 1000));

@@ -114,10 +114,11 @@ impl PendingBlock {
         self.state.check_executor_versions(registration.versions)?;
         let parameters = self.state.header.parameters;
         // Any other lease is ignored, because a refusal would leave the executor without one.
-        let predecessor = predecessor.filter(|&id| {
-            self.state.find_lease(id).is_some_and(|lease| lease.principal == principal)
-        });
-        if predecessor.is_none() && self.state.leases.len() >= parameters.max_leases as usize {
+        let dead_holder = (predecessor.map(|id| self.state.maps.recoveries.find_holder(id)))
+            .filter(|&holder| self.state.find_holder_principal(holder) == Some(principal));
+        let has_dead_lease =
+            dead_holder.is_some_and(|id| self.state.find_holder_lease(id).is_some());
+        if !has_dead_lease && self.state.leases.len() >= parameters.max_leases as usize {
             let reason = format!("the ledger has max_leases = {} leases", parameters.max_leases);
             return Err(create_overload_error(reason));
         }
@@ -126,11 +127,8 @@ impl PendingBlock {
         if self.state.get_rules().claims_executor_names {
             self.state.claim_executor_name(executor, principal, id)?;
         }
-        if let Some(predecessor) = predecessor {
-            self.end_lease(predecessor, true);
-        }
-        if let Some(predecessor) = registration.predecessor {
-            self.close_dead_holder(predecessor, principal);
+        if let Some(holder) = dead_holder {
+            self.end_dead_holder(holder);
         }
         if let Some(holder) = registration.first_lease {
             self.join_holder(holder, id, principal);

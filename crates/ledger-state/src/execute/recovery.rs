@@ -25,13 +25,13 @@ const BLOCK_QUOTA: usize = 8192;
 
 impl State {
     /// Returns the newest live lease of `holder`.
-    fn find_holder_lease(&self, holder: LeaseId) -> Option<LeaseId> {
+    pub(super) fn find_holder_lease(&self, holder: LeaseId) -> Option<LeaseId> {
         let later_leases = self.maps.recoveries.iterate_leases(holder).map(|(lease, _)| lease);
         [holder].into_iter().chain(later_leases).filter(|&id| self.find_lease(id).is_some()).last()
     }
 
     /// Returns `None` if the holder has neither a live lease nor a waiting recovery.
-    fn find_holder_principal(&self, holder: LeaseId) -> Option<PrincipalId> {
+    pub(super) fn find_holder_principal(&self, holder: LeaseId) -> Option<PrincipalId> {
         let recorded = self.maps.recoveries.iterate_leases(holder).next();
         (recorded.map(|(_, principal)| principal))
             .or(self.find_lease(holder).map(|lease| lease.principal))
@@ -55,13 +55,14 @@ impl PendingBlock {
         }
     }
 
-    /// Closes the waiting recoveries of the process that had `lease`, which `principal` knows to be dead.
-    pub(super) fn close_dead_holder(&mut self, lease: LeaseId, principal: PrincipalId) {
-        let holder = self.state.maps.recoveries.find_holder(lease);
-        if self.state.find_holder_principal(holder) == Some(principal) {
-            for (_, number) in Vec::from_iter(self.state.maps.recoveries.iterate_waiting(holder)) {
-                self.close_recovery(number);
-            }
+    /// Ends the leases and the recoveries of a process that is known to be dead. That includes a
+    /// lease that it registered, but never learned of.
+    pub(super) fn end_dead_holder(&mut self, holder: LeaseId) {
+        while let Some(lease) = self.state.find_holder_lease(holder) {
+            self.end_lease(lease, true);
+        }
+        for (_, number) in Vec::from_iter(self.state.maps.recoveries.iterate_waiting(holder)) {
+            self.close_recovery(number);
         }
     }
 

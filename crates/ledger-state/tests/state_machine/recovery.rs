@@ -6,6 +6,7 @@ use crate::history::restore_backup;
 use crate::permissions::create_administer;
 use crate::revoke_authors::revoke_automatically;
 
+const STRANGER: PublicKey = PublicKey([9; 32]);
 const TIMEOUT_BLOCKS: u64 = 20;
 const TIMEOUT_MS: Option<u32> = Some(TIMEOUT_BLOCKS as u32 * BLOCK_TIME.as_millis() as u32);
 
@@ -49,6 +50,11 @@ impl Match {
 
 fn create_request() -> Delegate {
     Delegate { recovery_timeout_ms: TIMEOUT_MS, ..create_delegate("match", &["a"]) }
+}
+
+fn add_stranger(ledger: &mut Ledger) {
+    let changes = [PrincipalChange::AddKey(STRANGER), PrincipalChange::Grant(Permission::Execute)];
+    ledger.submit(ADMINISTRATOR, create_administer("stranger", &changes)).unwrap();
 }
 
 fn register_again(ledger: &mut Ledger, signer: PublicKey, first_lease: LeaseId) -> LeaseId {
@@ -130,17 +136,30 @@ fn request_of_a_principal_closes_the_recovery_before_and_after_its_offer() {
     }
 }
 
-/// The expected failure of bug 372. The process dies before it learns of its second lease.
+/// Bug 372. The process dies before it learns of its last leases.
 #[test]
-#[should_panic(expected = "bug 372")]
 fn restart_during_a_registration_closes_the_recovery() {
-    let mut game = Match::revert(create_request());
-    let (unknown_lease, _) = game.register_holder();
-    let Body::Register(registration) = create_register("first", 100_000) else { unreachable!() };
-    let registration = Registration { predecessor: Some(game.first.lease), ..registration };
-    game.ledger.submit(EXECUTOR, Body::Register(registration)).unwrap();
-    game.ledger.expire_lease(unknown_lease);
-    assert_ne!(game.get_continuation(), Continuation::Recoverable, "bug 372");
+    for (lost_count, unknown_count) in [(0, 1), (1, 1), (2, 3)] {
+        let mut game = Match::revert(create_request());
+        add_stranger(&mut game.ledger);
+        for _ in 0..lost_count {
+            let (lease, _) = game.register_holder();
+            game.ledger.expire_lease(lease);
+        }
+        let unknown_leases = Vec::from_iter((0..unknown_count).map(|_| game.register_holder().0));
+        for (signer, name, expected) in [
+            (STRANGER, "stranger", Continuation::Recoverable),
+            (EXECUTOR, "first", Continuation::Resumable),
+        ] {
+            let Body::Register(registration) = create_register(name, 100_000) else { panic!() };
+            let registration = Registration { predecessor: Some(game.first.lease), ..registration };
+            game.ledger.submit(signer, Body::Register(registration)).unwrap();
+            assert_eq!(game.get_continuation(), expected, "{name}, lost_count {lost_count}");
+            for &lease in &unknown_leases {
+                assert_eq!(game.ledger.state.has_lease_ended(lease), signer == EXECUTOR, "{name}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -249,10 +268,8 @@ fn decline_and_restart_of_the_holder_close_the_recovery() {
 
 #[test]
 fn executor_of_another_principal_gets_no_offer() {
-    const STRANGER: PublicKey = PublicKey([9; 32]);
     let mut game = Match::revert(create_request());
-    let changes = [PrincipalChange::AddKey(STRANGER), PrincipalChange::Grant(Permission::Execute)];
-    game.ledger.submit(ADMINISTRATOR, create_administer("stranger", &changes)).unwrap();
+    add_stranger(&mut game.ledger);
     let lease = register_again(&mut game.ledger, STRANGER, game.first.lease);
     assert_eq!(list_offers(&game.ledger, lease), []);
     assert_eq!(game.register_holder().1.len(), 1);

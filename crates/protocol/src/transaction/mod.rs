@@ -210,8 +210,8 @@ pub struct Registration {
     pub capacity: u32,
     /// The limit on `LeaseInfo::byte_count`.
     pub capacity_bytes: u64,
-    /// A lease whose process is known to be dead. If it is live and the signer's principal
-    /// registered it, it expires first.
+    /// The first lease of a process that is known to be dead. If the signer's principal registered
+    /// it, the live leases of that process expire first.
     pub predecessor: Option<LeaseId>,
     pub region: Option<String>,
     /// As in `Commit`.

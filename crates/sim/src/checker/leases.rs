@@ -203,11 +203,6 @@ impl Checker {
         times.insert(key, now);
     }
 
-    /// Whether an executor has learned of `lease`.
-    pub(super) fn was_lease_held(&self, lease: LeaseId) -> bool {
-        self.leases.held_leases.contains(&lease)
-    }
-
     pub fn record_lease_holder(&mut self, lease: Option<LeaseId>) {
         self.leases.held_leases.extend(lease);
     }

@@ -33,7 +33,7 @@ struct OpenRecovery {
 pub struct RecoveryHistory {
     /// The first lease of each lease's process.
     holders: BTreeMap<LeaseId, LeaseId>,
-    /// The holders that a registration has named as dead, each with the lease that it named.
+    /// The holders that a registration has named as dead, each with that registration's lease.
     dead_holders: BTreeMap<LeaseId, LeaseId>,
     /// The delegations that their owners have revoked.
     revoked: BTreeSet<DelegationNumber>,
@@ -60,7 +60,7 @@ impl RecoveryHistory {
                 (Body::Register(registration), Effect::Registered { lease, .. }) => {
                     self.holders.insert(*lease, registration.first_lease.unwrap_or(*lease));
                     let dead_holder =
-                        registration.predecessor.map(|lease| (self.get_holder(lease), lease));
+                        registration.predecessor.map(|named| (self.get_holder(named), *lease));
                     self.dead_holders.extend(dead_holder);
                 }
                 (Body::Revoke(numbers), Effect::Batch { failures }) => {
@@ -137,21 +137,14 @@ impl Checker {
             let timeout_blocks = count_blocks(info.terms.get_recovery_timeout());
             let is_timed_out = !is_live && height >= recovery.live_height + timeout_blocks;
             let is_revoked = self.recoveries.revoked.contains(&number);
-            let named_lease =
-                self.recoveries.dead_holders.get(&recovery.holder).filter(|_| !is_live);
-            let is_final = is_revoked || named_lease.is_some();
+            // The registration of a dead process can follow that of its successor.
+            let is_dead = (self.recoveries.dead_holders.get(&recovery.holder))
+                .is_some_and(|&successor_lease| info.assignment.lease < successor_lease);
+            let is_final = is_revoked || is_dead;
             let counter = match get_continuation(&info).expect("it has reverted") {
                 Continuation::Recoverable => {
-                    // Bug 372: a process that dies during a registration leaves a lease that it
-                    // never held, and that its successor cannot name.
-                    let has_unknown_lease = named_lease.is_some_and(|&named| {
-                        let mut later = self.recoveries.holders.range(LeaseId(named.0 + 1)..);
-                        later
-                            .rfind(|(_, holder)| **holder == recovery.holder)
-                            .is_some_and(|(&lease, _)| !self.was_lease_held(lease))
-                    });
                     assert!(
-                        !is_final || (has_unknown_lease && !is_revoked),
+                        !is_final,
                         "recovery: delegation {number} is recoverable after a final end"
                     );
                     assert!(!is_timed_out, "recovery: delegation {number} outlasts its timeout");
