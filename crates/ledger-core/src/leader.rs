@@ -3,7 +3,7 @@
 //! The executors' self-fence depends on two invariants: a transaction arrives before the seal time
 //! of its block, and seal times are at least `BLOCK_TIME` apart, also across leaders.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +15,7 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::revoke_budget::{MAX_BLOCK_TIME, SLOW_PUBLICATION_TIME, TAKEOVER_TIME};
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
-    DelegationNumber, Error, Height, LeaseId, NodeIndex, Time, TransactionId, TransactionKind,
-    WriteCredit,
+    Error, Height, NodeIndex, Time, TransactionId, TransactionKind, WriteCredit,
 };
 
 use crate::builder::{Allotment, Builder, CpuClock, OPEN_DURATION, OpenBlock, Outcome};
@@ -93,8 +92,6 @@ pub(crate) struct Leader {
     announcement: Announcement,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
-    /// The reports outside blocks that wait for the lease's next demand to name the executor's connection.
-    unreachable_reports: BTreeMap<LeaseId, BTreeSet<DelegationNumber>>,
 }
 
 impl Leader {
@@ -115,7 +112,6 @@ impl Leader {
             execution_timer: ExecutionTimer::default(),
             announcement: Announcement::default(),
             waiters: BTreeMap::new(),
-            unreachable_reports: BTreeMap::new(),
         }
     }
 
@@ -181,22 +177,11 @@ impl Leader {
             }
             Command::Upload { .. } | Command::Confirm { .. } | Command::LimitSegments => {}
             Command::Demand { connection, lease, demand } => {
+                outputs.extend(self.builder.repeat_reports(lease, connection));
                 self.builder.record_demand(now, lease, connection, demand);
-                if let Some(numbers) = self.unreachable_reports.remove(&lease) {
-                    let response = LedgerResponse::ReportedUnreachable(Vec::from_iter(numbers));
-                    outputs.push_back(Output::Respond { connection, response });
-                }
-            }
-            // The next demand follows the next block, which may take seconds.
-            Command::ReportUnreachable { lease, number }
-                if let Some(connection) = self.builder.find_connection(lease) =>
-            {
-                let response = LedgerResponse::ReportedUnreachable(vec![number]);
-                outputs.push_back(Output::Respond { connection, response });
             }
             Command::ReportUnreachable { lease, number } => {
-                self.unreachable_reports.retain(|&lease, _| !state.has_lease_ended(lease));
-                self.unreachable_reports.entry(lease).or_default().insert(number);
+                outputs.extend(self.builder.pass_on_reports([(lease, vec![number])]));
             }
             Command::Detach { connection, lease } => self.builder.cancel_demand(lease, connection),
         }

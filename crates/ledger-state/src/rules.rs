@@ -83,6 +83,7 @@ define_rules! {
     indexes_withdrawn_delegations: Five,
     revokes_on_withdrawal: Three,
     records_revoke_author: Six,
+    extends_protected_revokes: Six,
 
     // Joins
     remembers_additions: Four,

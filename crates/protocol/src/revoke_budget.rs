@@ -19,6 +19,14 @@ pub const SLOW_PUBLICATION_TIME: Duration = BLOCK_TIME;
 pub const FINAL_UPLOAD_TIME: Duration = Duration::from_secs(1);
 /// For a promoted standby to load its base and send the final checkpoint.
 pub const TAKEOVER_TIME: Duration = Duration::from_millis(600);
+/// A primary hands a revoked delegation over after this many blocks without progress, besides a round
+/// trip. It covers a change of the route.
+pub const STALL_BLOCKS: u64 = 5;
+/// A standby needs this long for its promotion, the base, a credit and the commit.
+pub const TAKEOVER_BLOCKS: u64 = 4;
+/// The final revoke of a delegation that has asked for a standby waits this much longer than a TTL.
+/// So the primary can fail at the end of that TTL, and its standby still has time to take over.
+pub const STANDBY_EXTENSION_BLOCKS: u64 = STALL_BLOCKS + TAKEOVER_BLOCKS;
 /// For a timer's period and one exchange between an executor and the leader.
 const REQUEST_TIME: Duration = Duration::from_millis(500);
 /// A `BlockTimes` describes the times between this many blocks.
@@ -61,13 +69,25 @@ impl BlockTimes {
         (2 * MAX_BLOCK_TIME).saturating_sub(2 * self.longest + TAKEOVER_TIME)
     }
 
-    /// Returns the same for a new leader's first blocks. It leaves time for another election,
+    /// Returns the part of `STANDBY_EXTENSION_BLOCKS` that leaves time for one election.
+    pub fn get_standby_extension(self) -> Duration {
+        MAX_BLOCK_TIME.saturating_sub(2 * self.repeated).min(self.get_promotion_extension())
+    }
+
+    /// Returns the extension for a new leader's first blocks. It leaves time for another election,
     /// unless the last one has outlasted P4's assumption, and with it the executors' time.
     pub fn get_election_extension(self) -> Duration {
         match self.longest < MAX_BLOCK_TIME {
             true => MAX_BLOCK_TIME.saturating_sub(2 * self.repeated),
             false => Duration::from_secs(u32::MAX.into()),
         }
+    }
+
+    /// Returns the time after the publication of a lease's expiry from which a block must end its
+    /// reservations, or `None` if their count of blocks is early enough. Both steps take two blocks.
+    pub fn find_max_reservation_age(self, ttl: Duration) -> Option<Duration> {
+        let steps_time = ttl + 2 * (self.repeated + self.longest) + REQUEST_TIME;
+        self.are_slow().then(|| MAX_LOCKED_TIME.saturating_sub(steps_time))
     }
 
     /// Whether a standby can still take over after the block of a checkpoint in flight.
@@ -91,6 +111,9 @@ const _: () = {
 
     // P4: the first block that opens after a revoke's deadline is published in time.
     assert!(ttl_ms + 2 * block_ms <= budget_ms);
+    // P4: so is the one after the standby's extension, if one of the two blocks is slow.
+    let extension_ms = BLOCK_TIME.as_millis() * STANDBY_EXTENSION_BLOCKS as u128;
+    assert!(ttl_ms + extension_ms + BLOCK_TIME.as_millis() + block_ms <= budget_ms);
     // P6: the primary is told and has its time, and the promotion still precedes that block.
     assert!(SLOW_PUBLICATION_TIME.as_millis() + request_ms <= upload_ms);
     assert!(upload_ms + request_ms + block_ms <= ttl_ms);

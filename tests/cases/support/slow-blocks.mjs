@@ -54,20 +54,24 @@ export async function startLargeMatch(cluster, options = {}) {
   return { client, network, game, applied, links, primaryLink, primary: executor };
 }
 
-/** As `startLargeMatch`. It returns `--phase` (0 to 1) of a sync after the publication of a slow block. */
-async function startMatchAmidSlowBlocks(syncMs, options) {
+/** As `startLargeMatch`. It returns `--phase` (0 to 1, by default `phase`) of a sync after the publication of a slow block. */
+async function startMatchAmidSlowBlocks(syncMs, options, phase = 0.1) {
   const cluster = await createSlowDiskCluster(syncMs, options.standby ? 2 : 1);
   const match = await startLargeMatch(cluster, options);
   slowDownSyncs(cluster);
   const minHeight = (await match.client.getHeight()) + 3;
   await waitUntil("3 blocks", 30_000, async () => (await match.client.getHeight()) >= minHeight);
-  await sleep(getOption("phase", 0.1) * syncMs);
+  await sleep(getOption("phase", phase) * syncMs);
   return { cluster, ...match };
 }
 
 /** The only writer of a match loses all executors. Returns the case's result. */
-export async function measureLostExecutor({ syncMs, hasSlowUplink, standby = false }) {
-  const { client, network, primaryLink } = await startMatchAmidSlowBlocks(syncMs, { standby });
+export async function measureLostExecutor({ syncMs, hasSlowUplink, standby = false, phase }) {
+  const { client, network, primaryLink } = await startMatchAmidSlowBlocks(
+    syncMs,
+    { standby },
+    phase,
+  );
   if (hasSlowUplink) primaryLink.upBytesPerS = SLOW_UPLINK_BYTES_PER_S;
   network.executor.setPartitioned(true);
   const seconds = await measureRevoke(client, getTime());

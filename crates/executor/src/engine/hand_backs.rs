@@ -7,15 +7,16 @@
 use std::collections::BTreeMap;
 
 use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::revoke_budget::{STALL_BLOCKS, STANDBY_EXTENSION_BLOCKS, TAKEOVER_BLOCKS};
 use leasehold_protocol::{DelegationNumber, GroupId, Height, Time};
 
 use super::Engine;
 use super::checkpoints::commits::UploadState;
 
-/// The age at which evidence expires, besides a round trip. It covers a change of the route.
-const STALL_BLOCKS: u64 = 5;
-/// A standby needs this long for its promotion, the base, a credit and the commit.
-const TAKEOVER_BLOCKS: u64 = 4;
+/// The last handover that still meets the deadline needs only this many blocks without evidence.
+const MIN_STALL_BLOCKS: u64 = 2;
+/// An upload is in time if it ends this many blocks before the TTL does, or within as many from now.
+const COMMIT_BLOCKS: u64 = 2;
 
 struct HandBack {
     /// The block that revoked the delegation, or that promoted this executor after the revoke.
@@ -55,17 +56,28 @@ impl Engine {
     }
 
     fn compute_handover_heights(&mut self, height: Height, now: Time) -> BTreeMap<GroupId, Height> {
-        let Self { hand_backs, delegations, channels, voters, checkpointer, .. } = self;
+        let Self {
+            hand_backs, automatic_revokes, delegations, channels, voters, checkpointer, ..
+        } = self;
         let HandBacks { pending, credit_height, ttl_blocks } = hand_backs;
         let (commits, uplink) = (&checkpointer.commits, &voters.transfers.uplink);
         let uploads = BTreeMap::from_iter(commits.iterate_uploads(uplink, now));
         let loading_groups = BTreeMap::from_iter(
             voters.transfers.loader.iterate_grants().map(|notice| (notice.number, notice.group)),
         );
-        let stall_blocks = STALL_BLOCKS + uplink.count_round_trip_blocks();
+        let round_trip_blocks = uplink.count_round_trip_blocks();
         let mut heights = BTreeMap::new();
         pending.retain(|&number, HandBack { start_height, progress_height }| {
-            let deadline = *start_height + *ttl_blocks;
+            let ttl_height = *start_height + *ttl_blocks;
+            // Interrupted attempts can each show progress, so none holds a group beyond the TTL
+            // if the standby has the extension after it.
+            let (deadline, upload_height) = match automatic_revokes.contains(number) {
+                true => (ttl_height, height),
+                false => (
+                    ttl_height + STANDBY_EXTENSION_BLOCKS,
+                    height.min(ttl_height.saturating_sub(STALL_BLOCKS)),
+                ),
+            };
             let mut is_too_slow = false;
             let group = match (loading_groups.get(&number), delegations.find_index(number)) {
                 (None, None) => return false,
@@ -75,26 +87,31 @@ impl Engine {
                         _ if delegations.schedule.is_held(index) => height,
                         _ if commits.refusals.has_refusal(number) => Height::ZERO,
                         Some(&UploadState::Progressing(id)) => {
-                            let block_count = deadline.count_since(height + 2);
+                            let block_count =
+                                ttl_height.count_since(height + COMMIT_BLOCKS).max(COMMIT_BLOCKS);
                             is_too_slow =
                                 uplink.exceeds_upload_time(id, BLOCK_TIME * block_count as u32);
-                            height
+                            upload_height
                         }
                         _ if commits.upload.has_expired(number) => Height::ZERO,
                         Some(UploadState::Stalled) => Height::ZERO,
-                        Some(UploadState::Waiting) => height,
+                        Some(UploadState::Waiting) => upload_height,
                         None => height.min(*credit_height),
                     };
                     *progress_height = evidence_height.max(*progress_height);
                     delegations[index].get_gate().map(|gate| channels.gates[gate.into()].group)
                 }
             };
-            let handover_height =
-                if is_too_slow { height } else { *progress_height + stall_blocks };
-            // A later handover would only end this executor's last attempt.
-            if let Some(group) = group
-                && height.max(handover_height) + TAKEOVER_BLOCKS <= deadline
-            {
+            let last_height = deadline.saturating_sub(TAKEOVER_BLOCKS);
+            let stall_height = *progress_height + round_trip_blocks;
+            // A stalled primary hands over even later, because the standby then holds the recovery.
+            let handover_height = match is_too_slow && height <= last_height {
+                true => height,
+                false => {
+                    last_height.clamp(stall_height + MIN_STALL_BLOCKS, stall_height + STALL_BLOCKS)
+                }
+            };
+            if let Some(group) = group {
                 let earliest = heights.entry(group).or_insert(handover_height);
                 *earliest = handover_height.min(*earliest);
             }

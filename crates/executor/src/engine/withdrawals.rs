@@ -51,6 +51,10 @@ impl AutomaticRevokes {
         self.revokes.insert(number, AutomaticRevoke { height, arrival_time: now, requests: None });
     }
 
+    pub fn contains(&self, number: DelegationNumber) -> bool {
+        self.revokes.contains_key(&number)
+    }
+
     pub fn remove_revoke(&mut self, number: DelegationNumber) {
         self.revokes.remove(&number);
     }

@@ -1,6 +1,9 @@
 //! A fault of the primary alone reverts no revoked delegation that has a standby (bug 321).
 
+use std::time::Duration;
+
 use leasehold_protocol::limits::DEFAULT_LEASE_TTL_BLOCKS;
+use leasehold_protocol::revoke_budget::STANDBY_EXTENSION_BLOCKS;
 use leasehold_protocol::*;
 
 use crate::checkpoints::{create_value, get_end_reason};
@@ -8,6 +11,7 @@ use crate::client::create_open;
 use crate::cluster::Cluster;
 use crate::fixture::Fixture;
 use crate::standby::{PRIMARY, STANDBY, start_match};
+use crate::withdrawals::report_protected_match;
 
 /// Returns a match whose owner has revoked it with `value` uncommitted, and whose primary has no credit.
 fn revoke_match(value: &[u8]) -> (Cluster, Assignment) {
@@ -20,12 +24,13 @@ fn revoke_match(value: &[u8]) -> (Cluster, Assignment) {
 
 #[track_caller]
 fn assert_returned(cluster: &mut Cluster, assignment: Assignment, value: &[u8], context: &str) {
-    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS);
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + STANDBY_EXTENSION_BLOCKS);
     let end = get_end_reason(&cluster.executors[STANDBY], assignment);
     assert_eq!(end, Some((EndReason::Revoked, false)), "{context}");
     assert!(cluster.read_value().unwrap() == value, "{context}");
 }
 
+/// Bug 371: the fault can begin in any block in which a healthy primary would still meet the TTL.
 #[test]
 fn returns_a_revoked_delegation_through_the_standby_after_any_fault_of_the_primary() {
     let faults: [(_, fn(&mut Fixture)); 5] = [
@@ -37,7 +42,7 @@ fn returns_a_revoked_delegation_through_the_standby_after_any_fault_of_the_prima
     ];
     let value = create_value(0, 3000);
     for (name, start_fault) in faults {
-        for overloaded_blocks in [0, 3] {
+        for overloaded_blocks in [0, 3, 7, 9, 12, DEFAULT_LEASE_TTL_BLOCKS - 1] {
             let (mut cluster, assignment) = revoke_match(&value);
             cluster.run_blocks(overloaded_blocks);
             cluster.executors[PRIMARY].credit = 400;
@@ -61,9 +66,8 @@ fn counts_no_upload_as_progress_after_a_refusal() {
     assert_returned(&mut cluster, assignment, &value, "refusals");
 }
 
-/// The expected failure of bug 371, as in seed 2118 of the simulator on `3a15f44f`.
+/// Bug 371, as in seed 2118 of the simulator on `3a15f44f`.
 #[test]
-#[should_panic(expected = "bug 371")]
 fn returns_a_revoked_delegation_after_refusals_of_its_primary_and_an_overload() {
     let (mut cluster, assignment) = revoke_match(b"applied");
     cluster.executors[STANDBY].credit = 0;
@@ -71,6 +75,46 @@ fn returns_a_revoked_delegation_after_refusals_of_its_primary_and_an_overload() 
     (cluster.executors[PRIMARY].credit, cluster.executors[STANDBY].credit) = (400, 400);
     cluster.executors[PRIMARY].commit_refusal = Some(Error::Invalid("base".to_owned()));
     assert_returned(&mut cluster, assignment, b"applied", "bug 371");
+}
+
+/// Bug 374, as in seed 36000634 of the simulator on `94f57521`. Each connection advances the upload,
+/// at a rate that would suffice without the interruptions.
+#[test]
+fn returns_a_revoked_delegation_through_the_standby_if_its_upload_is_interrupted_repeatedly() {
+    for (byte_count, bytes_per_s) in
+        [(14_000, Some(8000.0)), (60_000, Some(20_000.0)), (60_000, None)]
+    {
+        for (max_connection_bytes, delay_ms) in [(2500, 0), (4000, 0), (4000, 150)] {
+            let value = create_value(0, byte_count);
+            let (mut cluster, assignment) = revoke_match(&value);
+            let Fixture { credit, link, .. } = &mut cluster.executors[PRIMARY];
+            (*credit, link.bytes_per_s, link.max_connection_bytes) =
+                (400, bytes_per_s, Some(max_connection_bytes));
+            link.delay = Duration::from_millis(delay_ms);
+            let context = format!("{bytes_per_s:?} B/s, {max_connection_bytes} B, {delay_ms} ms");
+            assert_returned(&mut cluster, assignment, &value, &context);
+        }
+    }
+}
+
+/// Bug 371 for a revoke of the executor, which has no extension. A standby that is promoted too late
+/// for the deadline recovers the delegation.
+#[test]
+fn commits_an_automatically_revoked_delegation_through_the_standby_after_an_overload() {
+    for overloaded_blocks in 0..=11 {
+        let (mut cluster, assignment, _) = report_protected_match(0);
+        while !cluster.executors[PRIMARY].state.is_revoked(assignment.number) {
+            cluster.run_blocks(1);
+        }
+        cluster.run_blocks(overloaded_blocks);
+        cluster.executors[PRIMARY].drops_credits = true;
+        cluster.executors[STANDBY].credit = 400;
+        cluster.run_blocks(2 * DEFAULT_LEASE_TTL_BLOCKS);
+        let context = format!("after {overloaded_blocks} blocks");
+        assert_eq!(cluster.read_value().as_deref(), Some(&b"applied"[..]), "{context}");
+        let (_, is_reverted) = get_end_reason(&cluster.executors[STANDBY], assignment).unwrap();
+        assert!(!is_reverted || overloaded_blocks > 9, "{context}");
+    }
 }
 
 /// Each checkpoint needs 1 s of the primary's link.

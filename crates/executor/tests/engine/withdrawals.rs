@@ -199,7 +199,7 @@ fn waits_for_no_slow_blocks_before_an_expensive_withdrawal() {
 }
 
 /// Returns a match with a standby whose move has no credit, `block_count` blocks after its report.
-fn report_protected_match(block_count: u64) -> (Cluster, Assignment, crate::client::Writer) {
+pub fn report_protected_match(block_count: u64) -> (Cluster, Assignment, crate::client::Writer) {
     let (mut cluster, assignment, mut writer) = start_match(2);
     cluster.executors.iter_mut().for_each(|executor| executor.credit = 0);
     cluster.executors[PRIMARY].send_requests(writer.connection, &[ExecutorRequest::Ping]);

@@ -7,7 +7,8 @@ use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::revoke_budget::BlockTimes;
 use leasehold_protocol::{
-    Body, Expiry, GroupAction, Height, LeaseId, LeaseInfo, SignedTransaction, Time, TransactionKind,
+    Body, Expiry, GroupAction, Height, LeaseId, LeaseInfo, RevokeHeights, SignedTransaction, Time,
+    TransactionKind,
 };
 
 use super::revoke_timer::{Instant, RevokeTimer};
@@ -165,19 +166,29 @@ impl ExpiryPolicy {
         let is_new_leader = (self.first_open_time)
             .is_none_or(|time| self.opening.time - time < FINAL_REVOKE_GRACE_TIME);
         let extension = if is_new_leader { times.get_election_extension() } else { Duration::ZERO };
-        let [automatic_height, final_height, promoted_height] =
-            [Duration::ZERO, extension, extension.max(times.get_promotion_extension())]
-                .map(find_due_height);
+        let [automatic, unprotected, protected, promoted] = [
+            Duration::ZERO,
+            extension,
+            extension.max(times.get_standby_extension()),
+            extension.max(times.get_promotion_extension()),
+        ]
+        .map(find_due_height);
         drop(monitor);
-        let get_final_height = |lease| match self.promoting_leases.contains(&lease) {
-            true => promoted_height,
-            false => final_height,
+        state.list_timed_revokes(|lease| RevokeHeights {
+            automatic,
+            unprotected,
+            protected: if self.promoting_leases.contains(&lease) { promoted } else { protected },
+        })
+    }
+
+    /// Returns the expiry of the reservations for which slow blocks leave no further block.
+    pub fn find_timed_reservations(&self, state: &State) -> Option<SignedTransaction> {
+        let (ttl, monitor) = (state.get_parameters().get_lease_ttl(), self.liveness.lock_monitor());
+        let height = match monitor.get_block_times(ttl).find_max_reservation_age(ttl)? {
+            Duration::ZERO => state.get_height(),
+            max_age => monitor.find_published_height(max_age, ttl).min(state.get_height() - 1),
         };
-        let mut expiries = state.list_timed_revokes(false, get_final_height);
-        expiries.extend(state.list_timed_revokes(true, |lease| {
-            if get_final_height(lease) < automatic_height { automatic_height } else { Height::ZERO }
-        }));
-        expiries
+        state.find_timed_reservations(height)
     }
 
     /// Leaves out the leases that expire by their height.

@@ -16,7 +16,7 @@ use leasehold_protocol::{
 };
 
 use super::Builder;
-use crate::Output;
+use crate::{ConnectionId, Output};
 
 /// A healthy primary returns a revoked delegation within this many blocks, also if it has spent the
 /// revoke's time looking for a leader.
@@ -55,6 +55,8 @@ pub(super) struct HandBacks {
     revokes: Targets,
     /// The reports of unreachable executors that have arrived since the last publication.
     reports: Targets,
+    /// The reports that a primary's next connection gets again, because the last one may have lost them.
+    passed_reports: BTreeMap<LeaseId, BTreeSet<DelegationNumber>>,
     /// The last sealed block left a revoke pending.
     has_sealed_revoke: bool,
     /// The revoked delegations whose primaries were told since the last opening.
@@ -151,6 +153,9 @@ impl Builder {
         (hand_backs.published_height, hand_backs.upload_deadline) =
             (state.get_height(), now + FINAL_UPLOAD_TIME);
         hand_backs.reports = Targets::default();
+        hand_backs
+            .passed_reports
+            .retain(|&lease, _| !state.has_lease_ended(lease) && !self.credits.has_account(lease));
         hand_backs.demands.retain(|&lease, _| !state.has_lease_ended(lease));
         hand_backs.answer_deadlines.retain(|&lease, _| !state.has_lease_ended(lease));
     }
@@ -186,14 +191,31 @@ impl Builder {
             self.hand_backs.answer_deadlines.entry(lease).or_insert(now + FINAL_UPLOAD_TIME / 2);
         }
         let credits = self.advance_credits(state.get_height() + 1);
-        let responses = (reports.into_iter())
-            .map(|(lease, numbers)| (lease, LedgerResponse::ReportedUnreachable(numbers)))
-            .chain(
-                notices
-                    .into_iter()
-                    .map(|(lease, numbers)| (lease, LedgerResponse::RevokesPending(numbers))),
-            );
-        self.address_responses(responses.chain(credits).chain(handovers))
+        let notices = (notices.into_iter())
+            .map(|(lease, numbers)| (lease, LedgerResponse::RevokesPending(numbers)));
+        let mut outputs = self.pass_on_reports(reports);
+        outputs.extend(self.address_responses(notices.chain(credits).chain(handovers)));
+        outputs
+    }
+
+    /// Tells each primary which of its delegations are reported as unreachable, without a block.
+    pub fn pass_on_reports(
+        &mut self,
+        reports: impl IntoIterator<Item = (LeaseId, Vec<DelegationNumber>)>,
+    ) -> Vec<Output> {
+        let responses = Vec::from_iter(reports.into_iter().map(|(lease, numbers)| {
+            self.hand_backs.passed_reports.entry(lease).or_default().extend(&numbers);
+            (lease, LedgerResponse::ReportedUnreachable(numbers))
+        }));
+        self.address_responses(responses)
+    }
+
+    /// Precedes `record_demand`. A slow uplink makes an executor replace its connection.
+    pub fn repeat_reports(&self, lease: LeaseId, connection: ConnectionId) -> Option<Output> {
+        let numbers = (self.hand_backs.passed_reports.get(&lease))
+            .filter(|_| self.credits.find_connection(lease) != Some(connection))?;
+        let response = LedgerResponse::ReportedUnreachable(numbers.iter().copied().collect());
+        Some(Output::Respond { connection, response })
     }
 
     /// Follows an opening. Elections can make blocks slow although each is published promptly.

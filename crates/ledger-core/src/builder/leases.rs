@@ -40,6 +40,15 @@ impl Builder {
         block.reassigned_writes += remaining_writes - block.pending.get_remaining_writes();
     }
 
+    /// The reservations end with the block, so it can still reassign them.
+    pub(super) fn expire_reservations(&mut self, block: &mut OpenBlock) {
+        if block.get_free_writes() > 0
+            && let Some(expiry) = self.expiries.find_timed_reservations(block.pending.get_state())
+        {
+            block.outcomes.push((expiry.id, block.pending.apply_transaction(&expiry)));
+        }
+    }
+
     /// Applies the newest queued renewal of each lease, earliest expiry first. Returns the writes used.
     pub(super) fn apply_renewals(&mut self, block: &mut OpenBlock) -> u32 {
         let state = block.pending.get_state();

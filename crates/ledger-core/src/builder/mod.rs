@@ -289,11 +289,6 @@ impl Builder {
         self.expiries.observe_command(now, state, command);
     }
 
-    /// Returns the connection of the lease's last demand, unless that is old.
-    pub fn find_connection(&self, lease: LeaseId) -> Option<ConnectionId> {
-        self.credits.find_connection(lease)
-    }
-
     pub fn cancel_demand(&mut self, lease: LeaseId, connection: ConnectionId) {
         self.credits.remove_account(lease, connection);
     }
@@ -363,6 +358,7 @@ impl Builder {
         self.apply_reconfigurations(&mut block);
         self.apply_renewals(&mut block);
         self.apply_reassignments(&mut block);
+        self.expire_reservations(&mut block);
         let allowance = block.allow_free_writes();
         self.apply_credited_commits(&mut block, allowance, |_| true);
         self.commits.cancel_admissions();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use leasehold_consensus::Event;
+use leasehold_ledger_core::{Command, ConnectionId};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::*;
 
@@ -100,4 +101,20 @@ fn keeps_a_report_until_there_is_a_leader() {
     assert!(
         node.take_responses(EXECUTOR).contains(&LedgerResponse::ReportedUnreachable(vec![NUMBER]))
     );
+}
+
+/// Bug 61. A slow uplink makes the executor replace its connection during the block.
+#[test]
+fn repeats_a_report_on_the_next_connection_of_its_executor() {
+    let (mut node, lease) = start_match();
+    node.submit_body(BOB, Body::ReportUnreachable(UnreachableReport::Lease(lease)));
+    let report = LedgerResponse::ReportedUnreachable(vec![NUMBER]);
+    assert_eq!(delay_publication(&mut node, 500), std::slice::from_ref(&report));
+    report_demand(&mut node, 0);
+    assert_eq!(node.take_responses(EXECUTOR), []);
+
+    let (connection, demand) = (ALICE as ConnectionId, Demand::default());
+    node.sequencer.handle_command(node.now, Command::Demand { connection, lease, demand });
+    node.dispatch_outputs();
+    assert!(node.take_responses(ALICE).contains(&report));
 }

@@ -10,7 +10,8 @@ use leasehold_ledger_core::View;
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerRequest, ProbeKey, decode_value, encode_value};
 use leasehold_protocol::{
-    Body, DelegationNumber, Demand, Height, LeaseId, NodeIndex, PrincipalId, UnreachableRevoke,
+    Body, Delegate, DelegationNumber, Demand, Height, LeaseId, NodeIndex, PrincipalId,
+    UnreachableRevoke,
 };
 
 use crate::fixture::*;
@@ -474,10 +475,11 @@ fn ends_a_revoke_by_time_and_counts_no_outage() {
 
 /// Returns the times from an owner's revoke, which just misses a block, to the seal and to the
 /// publication of its revert. The executor renews its lease, and never shows that it has seen the revoke.
-fn measure_slow_revoke(commit_times_ms: &[u64]) -> [Duration; 2] {
+fn measure_slow_revoke(commit_times_ms: &[u64], has_standby: bool) -> [Duration; 2] {
     let (mut node, lease) = start_cluster();
     let (number, mut commit_times) = (DelegationNumber(1), commit_times_ms.iter().copied().cycle());
-    node.submit_body(ALICE, create_delegate("match"));
+    let Body::Delegate(request) = create_delegate("match") else { unreachable!() };
+    node.submit_body(ALICE, Body::Delegate(Delegate { has_standby, ..request }));
     node.seal_block();
     node.submit_body(ALICE, Body::Revoke(vec![number]));
     let (request_time, mut seal_time) = (node.now, node.now);
@@ -501,13 +503,53 @@ fn ends_a_revoke_between_a_ttl_and_15_s_after_its_arrival_with_blocks_of_up_to_4
         for pattern in
             [&[slow_ms][..], &[slow_ms, 0], &[0, 0, slow_ms], &[slow_ms, 1000, max_ms, max_ms]]
         {
-            let [seal_delay, delay] = measure_slow_revoke(pattern);
+            let [seal_delay, delay] = measure_slow_revoke(pattern, false);
             assert!(
                 seal_delay >= TTL,
                 "sealed after {seal_delay:?} with commits of {pattern:?} ms"
             );
             assert!(delay <= MAX_LOCKED_TIME, "{delay:?} with commits of {pattern:?} ms");
         }
+    }
+}
+
+/// Bug 371.
+#[test]
+fn extends_the_revoke_of_a_delegation_with_a_standby_as_far_as_15_s_allow() {
+    let [seal_delay, _] = measure_slow_revoke(&[0], true);
+    assert!(seal_delay >= TTL + 8 * BLOCK_TIME, "sealed after {seal_delay:?}");
+    for slow_ms in (500..=4500).step_by(250).map(|block_ms| block_ms - BUILD_MS) {
+        let mut one_slow_block = vec![0; 30];
+        one_slow_block[slow_ms as usize / 250 + 6] = 4500 - BUILD_MS;
+        for pattern in [&[slow_ms][..], &[slow_ms, 0], &[0, 0, slow_ms], &one_slow_block] {
+            let [seal_delay, delay] = measure_slow_revoke(pattern, true);
+            assert!(
+                seal_delay >= TTL && delay <= MAX_LOCKED_TIME,
+                "sealed after {seal_delay:?}, published after {delay:?} with commits of {pattern:?} ms"
+            );
+        }
+    }
+}
+
+/// The only executor is silent, so no other takes the delegation.
+#[test]
+fn ends_a_reservation_within_15_s_with_blocks_of_up_to_4500_ms() {
+    for commit_ms in (500..=4500).step_by(250).map(|block_ms| block_ms - BUILD_MS) {
+        let (mut node, lease) = start_cluster();
+        let Body::Delegate(request) = create_delegate("match") else { unreachable!() };
+        node.submit_body(ALICE, Body::Delegate(Delegate { reassigns: true, ..request }));
+        node.send_renewal(lease);
+        let start_time = node.now;
+        let is_locked = |node: &Node| {
+            let view = node.get_view();
+            let row = view.state.find_delegation(DelegationNumber(1));
+            row.is_none_or(|row| row.is_active() || row.reserved_until.is_some())
+        };
+        while is_locked(&node) {
+            run_slow_block(&mut node, lease, commit_ms);
+        }
+        let delay = node.now - start_time;
+        assert!(delay <= MAX_LOCKED_TIME, "{delay:?} with commits of {commit_ms} ms");
     }
 }
 

@@ -1,8 +1,8 @@
 //! The registration, cordoning and expiry of leases.
 
 use leasehold_protocol::{
-    Body, DelegationNumber, Effect, End, EndReason, Error, Expiry, Height, LeaseEvent, LeaseId,
-    LeaseInfo, PrincipalId, PublicKey, Registration, SignedTransaction, Transaction,
+    Body, Effect, End, EndReason, Error, Expiry, Height, LeaseEvent, LeaseId, LeaseInfo,
+    PrincipalId, PublicKey, Registration, SignedTransaction, Transaction,
 };
 
 use super::{PendingBlock, create_overload_error};
@@ -27,65 +27,15 @@ impl State {
             infos.map(|info| (info.expiry_height, Expiry::Lease(info.id))).collect();
         for (lease, owner, revoke_height) in self.maps.indexes.iterate_first_revocations() {
             let deadline = revoke_height + self.get_parameters().lease_ttl_blocks;
-            if deadline <= height && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info)) {
+            if deadline <= height
+                && self.find_lease(lease).is_some_and(|l| !is_overdue(&l.info))
+                && self.iterate_overdue_revokes(height, lease, owner).next().is_some()
+            {
                 due.push((deadline, Expiry::Revoked { lease, owner }));
             }
         }
         due.sort_by_key(|&(deadline, _)| deadline);
         due.into_iter().map(|(_, expiry)| self.create_expiry(height, expiry)).collect()
-    }
-
-    /// Returns the expiries of the revokes up to each lease's height, which the leader has timed. It
-    /// returns none if blocks are fast enough for `list_expiries_at` to have all of them.
-    pub fn list_timed_revokes(
-        &self,
-        spares_final: bool,
-        get_height: impl Fn(LeaseId) -> Height,
-    ) -> Vec<SignedTransaction> {
-        let ttl_blocks = self.get_parameters().lease_ttl_blocks;
-        let expiries =
-            self.maps.indexes.iterate_first_revocations().filter_map(|(lease, owner, _)| {
-                let height = get_height(lease);
-                let is_due = height + ttl_blocks > self.get_height()
-                    && self
-                        .iterate_timed_revokes(lease, owner, height, spares_final)
-                        .next()
-                        .is_some();
-                is_due.then_some(Expiry::TimedRevokes { lease, owner, height, spares_final })
-            });
-        expiries.map(|expiry| self.create_expiry(self.get_height(), expiry)).collect()
-    }
-
-    fn iterate_timed_revokes(
-        &self,
-        lease: LeaseId,
-        owner: PrincipalId,
-        max_height: Height,
-        spares_final: bool,
-    ) -> impl Iterator<Item = DelegationNumber> {
-        (self.maps.indexes.iterate_revoked(lease, owner))
-            .map_while(move |(height, number)| (height <= max_height).then_some(number))
-            .filter(move |&number| match spares_final {
-                true => self.maps.indexes.is_automatic(number),
-                false => !self.maps.indexes.is_withdrawn(number),
-            })
-    }
-
-    fn iterate_overdue_revokes(
-        &self,
-        height: Height,
-        lease: LeaseId,
-        owner: PrincipalId,
-    ) -> impl Iterator<Item = DelegationNumber> {
-        let ttl_blocks = self.get_parameters().lease_ttl_blocks;
-        (self.maps.indexes.iterate_revoked(lease, owner))
-            .map_while(move |(start, number)| (start + ttl_blocks <= height).then_some(number))
-    }
-
-    /// Whether an `Expiry::Revoked` at this height would revert delegations that a withdrawal revoked.
-    pub fn reverts_withdrawn(&self, lease: LeaseId, owner: PrincipalId) -> bool {
-        let mut overdue = self.iterate_overdue_revokes(self.get_height(), lease, owner);
-        overdue.all(|number| self.maps.indexes.is_withdrawn(number))
     }
 
     pub fn create_expiry(&self, height: Height, expiry: Expiry) -> SignedTransaction {
@@ -206,11 +156,11 @@ impl PendingBlock {
                 self.end_lease(lease, false);
             }
             Expiry::Revoked { lease, owner } => self.revert_revoked(lease, owner)?,
-            Expiry::TimedRevokes { lease, owner, height, spares_final } => {
-                let numbers =
-                    self.state.iterate_timed_revokes(lease, owner, height, spares_final).collect();
-                self.revert_overdue(lease, owner, numbers)?;
+            Expiry::TimedRevokes { lease, owner, heights } => {
+                let timed = self.state.iterate_timed_revokes(lease, owner, heights);
+                self.revert_overdue(lease, owner, timed.map(|(_, number)| number).collect())?;
             }
+            Expiry::TimedReservations(height) => self.expired_reservation_height = height,
             Expiry::Reassign(ref numbers) => return self.apply_reassignment(numbers),
         }
         Ok(Effect::Done)
@@ -261,34 +211,5 @@ impl PendingBlock {
             Some(ranking) => ranking.update_lease(lease, update),
             None => update(lease),
         })
-    }
-
-    /// Reverts withdrawn delegations only if no other is overdue, because the leader waits for those.
-    fn revert_revoked(&mut self, lease: LeaseId, owner: PrincipalId) -> Result<(), Error> {
-        let overdue = self.state.iterate_overdue_revokes(self.get_height(), lease, owner);
-        let (withdrawn, others): (Vec<_>, Vec<_>) =
-            overdue.partition(|&number| self.state.maps.indexes.is_withdrawn(number));
-        self.revert_overdue(lease, owner, if others.is_empty() { withdrawn } else { others })
-    }
-
-    pub(super) fn revert_overdue(
-        &mut self,
-        lease: LeaseId,
-        owner: PrincipalId,
-        numbers: Vec<DelegationNumber>,
-    ) -> Result<(), Error> {
-        if numbers.is_empty() {
-            return Err(Error::Invalid(format!(
-                "principal {owner} has no overdue revoked delegation on lease {lease}"
-            )));
-        }
-        let info = &self.state.get_live_lease(lease)?.info;
-        self.log.push_revert(info, EndReason::Revoked, numbers.len());
-        let holder = self.state.maps.recoveries.find_holder(lease);
-        for number in numbers {
-            let continuation = self.open_recovery(number, Some(holder));
-            self.end_on_live_lease(number, true, EndReason::Revoked, continuation);
-        }
-        Ok(())
     }
 }

@@ -32,6 +32,7 @@ mod rebalancing;
 mod recovery;
 mod replay;
 mod revocation;
+mod revoke_deadlines;
 mod settlement;
 mod slots;
 mod temporary;
@@ -76,6 +77,8 @@ pub struct PendingBlock {
     announced_owners: BTreeSet<(LeaseId, PrincipalId)>,
     /// The owners that have reported a whole lease as unreachable in this block.
     reported_owners: BTreeSet<(LeaseId, PrincipalId)>,
+    /// The reservations up to this `reserved_until` end with the block, whatever its height.
+    expired_reservation_height: Height,
     changed_principals: BTreeSet<PrincipalId>,
     /// The cleanup work that this block has created: see [`cleanup`].
     created_work: usize,
@@ -157,6 +160,7 @@ impl PendingBlock {
             ranking: None,
             announced_owners: BTreeSet::new(),
             reported_owners: BTreeSet::new(),
+            expired_reservation_height: Height::ZERO,
             changed_principals: BTreeSet::new(),
             created_work: 0,
             checks_quotas: true,

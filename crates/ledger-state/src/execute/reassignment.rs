@@ -10,6 +10,7 @@ use leasehold_protocol::{
 };
 
 use super::{PendingBlock, create_overload_error};
+use crate::State;
 use crate::delegation::Delegation;
 use crate::logged_changes::ChangedRecords;
 
@@ -35,6 +36,21 @@ impl Delegation {
     }
 }
 
+impl State {
+    /// The longest lease that a chain may have still makes its records writable in time.
+    fn count_reservation_blocks(&self) -> u64 {
+        MAX_LEASE_TTL_BLOCKS - self.get_parameters().lease_ttl_blocks
+    }
+
+    /// Returns the expiry that ends the reservations of the blocks up to `height`, if there are any.
+    pub fn find_timed_reservations(&self, height: Height) -> Option<SignedTransaction> {
+        let max_height = height.min(self.get_height()) + self.count_reservation_blocks();
+        let (reserved_until, _) = self.maps.indexes.iterate_reservations().next()?;
+        (reserved_until <= max_height)
+            .then(|| self.create_expiry(self.get_height(), Expiry::TimedReservations(max_height)))
+    }
+}
+
 impl PendingBlock {
     /// Reserves a delegation that the expiry of `lease` has just reverted, if it is eligible.
     pub(super) fn reserve_delegation(&mut self, number: DelegationNumber, lease: &LeaseInfo) {
@@ -46,9 +62,8 @@ impl PendingBlock {
         {
             return;
         }
-        // The longest lease that a chain may have still makes its records writable in time.
-        let spare_blocks = MAX_LEASE_TTL_BLOCKS - self.state.get_parameters().lease_ttl_blocks;
-        let reserved_until = lease.expiry_height.min(self.get_height()) + spare_blocks;
+        let reserved_until =
+            lease.expiry_height.min(self.get_height()) + self.state.count_reservation_blocks();
         self.state.update_charged_row(number, |row| row.reserved_until = Some(reserved_until));
         self.state.maps.indexes.insert_reservation(reserved_until, number);
     }
@@ -63,7 +78,7 @@ impl PendingBlock {
     }
 
     pub(super) fn cancel_expired_reservations(&mut self) {
-        let height = self.get_height();
+        let height = self.get_height().max(self.expired_reservation_height);
         let entries = self.state.maps.indexes.iterate_reservations();
         let expired = entries.map_while(|(until, number)| (until <= height).then_some(number));
         for number in expired.collect::<Vec<_>>() {

@@ -19,7 +19,7 @@ pub enum RevokeAuthor {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Revoke {
-    /// The deadline is one TTL later.
+    /// The deadline counts from here.
     pub height: Height,
     pub author: RevokeAuthor,
 }

@@ -172,13 +172,13 @@ fn refuses_a_checkpoint_of_an_earlier_term_of_the_same_lease() {
 fn keeps_the_deadline_of_a_revoke_across_a_promotion() {
     let mut pair = Pair::new();
     pair.ledger.submit_batch(OWNER, Body::Revoke(vec![pair.number])).unwrap();
-    let deadline = pair.ledger.get_height() + Parameters::default().lease_ttl_blocks;
+    let deadline = pair.ledger.get_height() + TTL + revoke_budget::STANDBY_EXTENSION_BLOCKS;
     pair.change_group(pair.standby, GroupAction::Promote).unwrap();
     assert_matches!(
         pair.ledger.get_events(pair.standby).last(),
         Some(LeaseEvent::Promoted { members, .. }) if members[0].is_revoked
     );
-    pair.ledger.advance_blocks(20);
+    pair.ledger.advance_blocks(30);
     assert_eq!(pair.get_info().end.unwrap().height, deadline);
 }
 

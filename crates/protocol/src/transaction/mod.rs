@@ -285,10 +285,21 @@ pub enum Expiry {
     Revoked { lease: LeaseId, owner: PrincipalId },
     /// Starts the successors of these reserved delegations, as far as executors take them.
     Reassign(Vec<DelegationNumber>),
-    /// Reverts those of one owner's delegations on one lease that were revoked up to `height`, and
-    /// whose deadline has passed on the leader's clock. It leaves out those that a withdrawal has revoked,
-    /// and with `spares_final` all but automatic revokes.
-    TimedRevokes { lease: LeaseId, owner: PrincipalId, height: Height, spares_final: bool },
+    /// Reverts those of one owner's delegations on one lease whose deadline has passed on the leader's
+    /// clock. It leaves out those that a withdrawal has revoked.
+    TimedRevokes { lease: LeaseId, owner: PrincipalId, heights: RevokeHeights },
+    /// The reservations that would last up to this height end with the block, because blocks are slow.
+    TimedReservations(Height),
+}
+
+/// For each kind of revoke, the greatest height of one whose deadline has passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokeHeights {
+    pub automatic: Height,
+    /// The final revokes of delegations without `standby`.
+    pub unprotected: Height,
+    /// The other final revokes.
+    pub protected: Height,
 }
 
 impl Body {
@@ -386,7 +397,7 @@ impl Body {
             | Self::ResetSlot { .. }
             | Self::Expire(Expiry::Revoked { .. } | Expiry::TimedRevokes { .. }) => 1,
             Self::Register(_)
-            | Self::Expire(Expiry::Lease(_))
+            | Self::Expire(Expiry::Lease(_) | Expiry::TimedReservations(_))
             | Self::Administer { .. }
             | Self::SetQuota(_)
             | Self::FinalizeUpgrade(_)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use leasehold_executor::engine::EngineStatus;
 use leasehold_ledger_state::State;
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
-use leasehold_protocol::revoke_budget::RECENT_BLOCK_COUNT;
+use leasehold_protocol::revoke_budget::{RECENT_BLOCK_COUNT, STANDBY_EXTENSION_BLOCKS};
 use leasehold_protocol::{
     Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, End, EndReason, Expiry,
     Height, LeaseId, Query, Time,
@@ -118,6 +118,11 @@ impl Checker {
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
         let max_delay_blocks = ttl_blocks + LEADER_GRACE_BLOCKS + 1;
         if let Some(revoke_height) = delegation.revoke_height {
+            // A new leader's grace does not add to the extension.
+            let max_delay_blocks = match delegation.terms.has_standby {
+                true => max_delay_blocks.max(ttl_blocks + STANDBY_EXTENSION_BLOCKS + 1),
+                false => max_delay_blocks,
+            };
             assert!(
                 end.height <= revoke_height + max_delay_blocks,
                 "P4: delegation {number} outlives its revoke at height {revoke_height}"

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_client_core::HandleId;
 use leasehold_ledger_state::RevokeAuthor;
-use leasehold_protocol::revoke_budget::RECENT_BLOCK_COUNT;
+use leasehold_protocol::revoke_budget::{RECENT_BLOCK_COUNT, STANDBY_EXTENSION_BLOCKS};
 use leasehold_protocol::{
     Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId,
 };
@@ -171,8 +171,13 @@ impl Checker {
             .expect("the delegation existed at its revoke");
         // A revoke's deadline has fewer blocks if they are slow.
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
-        let block_count = self.get_height().count_since(revoke_height).min(ttl_blocks);
-        let min_blocked_count = (HAND_BACK_BLOCKS * block_count).div_ceil(ttl_blocks);
+        let elapsed_blocks = self.get_height().count_since(revoke_height);
+        let block_count = elapsed_blocks.min(ttl_blocks);
+        // With the standby's extension, only an overload of nearly the whole TTL is an excuse.
+        let extension_blocks =
+            elapsed_blocks.min(ttl_blocks + STANDBY_EXTENSION_BLOCKS) - block_count;
+        let min_blocked_count =
+            (HAND_BACK_BLOCKS * block_count).div_ceil(ttl_blocks) + extension_blocks / 2;
         let RevokeHistory { overload_heights, backlog_heights, held_leases, .. } = &self.revokes;
         let is_blocked = |heights| {
             [&revoked.executor, &info.executor].into_iter().any(|name| {
