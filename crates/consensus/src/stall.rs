@@ -23,6 +23,10 @@ pub(crate) struct StallDetector {
     commit_index: LogIndex,
     /// The ticks in which an entry has waited, and no quorum has worked on the log.
     commit_ticks: u32,
+    /// The ticks in which an entry has waited since the last commit.
+    pending_ticks: u32,
+    /// Their number at that commit, which is how long a quorum needs to sync.
+    quorum_ticks: u32,
     synced_index: LogIndex,
     /// The ticks in which the other voters have committed entries that the leader has not synced.
     sync_ticks: u32,
@@ -41,20 +45,25 @@ impl StallDetector {
             return false;
         }
         let (committed, persisted) = (local.raft.raft_log.committed, local.raft.raft_log.persisted);
+        let has_committed = std::mem::replace(&mut self.commit_index, committed) != committed;
+        let is_pending = committed < local.get_log().get_last_index();
+        if has_committed {
+            self.quorum_ticks = std::mem::take(&mut self.pending_ticks);
+        }
+        self.pending_ticks += u32::from(is_pending);
+
         let has_synced = std::mem::replace(&mut self.synced_index, persisted) != persisted;
         self.sync_ticks =
             if has_synced || committed <= persisted { 0 } else { self.sync_ticks + 1 };
-        // A barrier needs the leader's own sync, so no restarted voter could rejoin.
-        if self.sync_ticks >= STALL_TICKS {
+        // A barrier needs the leader's own sync, so no restarted voter could rejoin. But an election
+        // takes three of the quorum's syncs, and the leader needs two until it has a tail copy.
+        if self.sync_ticks >= STALL_TICKS + self.quorum_ticks {
             peers.start_transfer(local, None);
         }
 
-        let has_committed = std::mem::replace(&mut self.commit_index, committed) != committed;
         let working_count =
             peers.count_working_voters(local) + usize::from(!writes.is_stalled(local.now));
-        let is_advancing = has_committed
-            || committed == local.get_log().get_last_index()
-            || working_count >= QUORUM;
+        let is_advancing = has_committed || !is_pending || working_count >= QUORUM;
         self.commit_ticks = if is_advancing { 0 } else { self.commit_ticks + 1 };
         self.commit_ticks >= STALL_TICKS
     }

@@ -171,6 +171,26 @@ fn leader_whose_disk_stalls_hands_over_so_that_restarted_voters_rejoin() {
 }
 
 #[test]
+fn leader_of_slow_disks_hands_over_only_if_its_sync_takes_more_than_twice_as_long() {
+    for (leader_sync_ms, keeps_term) in [(8400, true), (20_000, false)] {
+        let mut cluster = Cluster::start();
+        let [leader, followers @ ..] = cluster.sort_voters();
+        let term = cluster.get_node(leader).leading_term;
+        cluster.get_node(leader).sync_duration = Duration::from_millis(leader_sync_ms);
+        for node in followers {
+            cluster.get_node(node).sync_duration = Duration::from_millis(4200);
+        }
+        cluster.propose(leader, "entry");
+        cluster.run_for_seconds(15);
+        assert_eq!(
+            cluster.get_node(leader).leading_term == term,
+            keeps_term,
+            "{leader_sync_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn voters_whose_disks_stall_are_reported_as_lagging() {
     // With three, nothing commits, so only their own timeouts show it.
     for (stalled_range, seconds) in [(0..1, 0), (1..3, 0), (1..4, 6)] {
