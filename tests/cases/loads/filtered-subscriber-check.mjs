@@ -52,8 +52,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
     if (changesKeys) await (keys.includes(key) ? applied.committed : match.addKeys([key]));
     if (roundCount % 100 === 99) {
       const node = choose(cluster.nodes);
-      process.kill(node.pid, node.role === "executor" ? "SIGTERM" : "SIGKILL");
-      await waitUntil(`${node.name} exits`, 40_000, () => cluster.listExitedNodes().includes(node));
+      await cluster.stopNode(node, node.role === "executor" ? "SIGTERM" : "SIGKILL");
       cluster.startNode(node.name);
       restartCount++;
       await sleep(3000);

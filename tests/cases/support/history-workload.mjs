@@ -282,6 +282,7 @@ export class Workload {
       prefixes: [key("unit/")],
       temporary: [key("secret/")],
       privatePrefixes: [key("secret/")],
+      public: { keys: [...MATCH_SUFFIXES, ...JOIN_SUFFIXES].map(key), prefixes: [key("unit/")] },
       transaction: new Transaction()
         .put(key("marks"), new Uint8Array(MAX_TRANSACTIONS + 48))
         .add(key("wallet"), WALLET_BALANCE),
