@@ -1,4 +1,4 @@
-//! Probes, echoes and gossip, and the monitor that receives them.
+//! Probes, echoes, gossip and the record of the connected clock, and the monitor that takes them.
 #![no_main]
 
 use std::time::Duration;
@@ -26,7 +26,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut view = View::clone(sequencer.get_view());
     view.is_recovered = true;
     let (mut monitor, mut now) = (view.liveness.lock_monitor(), Time::ZERO);
-    for message in input.split(|&byte| byte == b'|') {
+    let mut messages = input.split(|&byte| byte == b'|');
+    monitor.restore_record(now, messages.next().unwrap());
+    for message in messages {
         let [from, delay, data @ ..] = message else { continue };
         now += Duration::from_millis(u64::from(*delay) * 4);
         monitor.handle_gossip(now, (*from).into(), data);
