@@ -45,8 +45,15 @@ async function startCluster(settings) {
       config.core_count = 4;
       for (const kind of ["history", "block", "recording"]) config[`${kind}_retention`] = RETENTION;
     });
-  for (const node of cluster.nodes) node.log = getOutputPath(`${node.name}.log`);
+  for (const node of cluster.nodes) {
+    node.log = getOutputPath(`${node.name}.log`);
+    // A leak could hide in the freed memory that a node keeps, so those with odd numbers return it.
+    if (/[135]$/.test(node.name))
+      node.environment = { MIMALLOC_PURGE_DELAY: "1000", MIMALLOC_ALLOW_THP: "0" };
+  }
   await cluster.startNodes();
+  // The audit of the blocks must decode the private transactions.
+  await cluster.runCommand("admin", "principal", "grant", "client", "administer");
   cluster.profile = await loadProfile(cluster.profilePath);
   return cluster;
 }
@@ -102,9 +109,9 @@ await runCase({ timeoutMs: (DURATION_S + 900) * 1000 }, async () => {
 
   const { table, failures } = judgeGrowth(samples);
   console.table(table);
-  const [createdAmount, [exitCode]] = await Promise.all([load.stop(), bench.exited]);
+  const [violations, [exitCode]] = await Promise.all([load.stop(), bench.exited]);
   log("successes", formatJson(load.counts), "errors", formatJson(load.errorCounts));
-  if (createdAmount !== 0n) failures.push(`the total of the balances changed by ${createdAmount}`);
+  failures.push(...violations);
   if (exitCode !== 0) failures.push(`bench exited with ${exitCode}: see bench.log`);
   failures.push(...cluster.unexpectedExits.map((exit) => `a node exited: ${formatJson(exit)}`));
   return createVerdict(failures, `no unexplained growth in ${DURATION_S / 60} minutes`);

@@ -1,5 +1,5 @@
 /** The features that `leasehold bench` does not use, through the TypeScript SDK, on short-lived connections. */
-import { Transaction, sleep } from "../cases/support/case.mjs";
+import { Transaction, pollUntil, sleep } from "../cases/support/case.mjs";
 import { assembleCountingProgram } from "../cases/support/counting-program.mjs";
 
 const LANE_COUNT = 30;
@@ -28,6 +28,8 @@ export class MatchLoad {
   #isRunning = true;
   #startedCount = 0;
   #lanes = [];
+  /** Each follows the feed under its prefix, and keeps the wallets' versions. */
+  #mirrors = ["", "soak/wallet/"].map((prefix) => ({ prefix, versions: new Map() }));
   #cluster;
   #client;
   #programs;
@@ -45,22 +47,39 @@ export class MatchLoad {
       const offset = sleep((index * TICK_COUNT * TICK_MS) / LANE_COUNT);
       load.#lanes.push(offset.then(() => load.#repeatStep(() => load.#playMatch())));
     }
-    load.#repeatStep(() => load.#countItems("feed_changes", client.followChanges("soak/")));
+    for (const mirror of load.#mirrors) load.#repeatStep(() => load.#followChanges(mirror));
     load.#repeatStep(() => load.#countItems("outcomes", client.followOutcomes()));
     return load;
   }
 
-  /** Ends the matches, and returns the money that was created, which is negative after a loss. */
+  /** Ends the matches, and returns the violations: a changed total of the balances, or a wrong mirror. */
   async stop() {
     this.#isRunning = false;
     await Promise.all(this.#lanes);
     let total = 0n;
     for await (const page of this.#client.listRecords("soak/"))
-      for (const key of page.keys) {
-        if (/\/(wallet\/\d+|pool)$/.test(key))
-          total += (page.getInteger(key) ?? 0n) + page.getHeldCredit(key);
-      }
-    return total - INITIAL_BALANCE * BigInt(WALLETS.length);
+      for (const key of page.keys.filter((key) => /\/(wallet\/\d+|pool)$/.test(key)))
+        total += (page.getInteger(key) ?? 0n) + page.getHeldCredit(key);
+    const createdAmount = total - INITIAL_BALANCE * BigInt(WALLETS.length);
+    const violations = createdAmount === 0n ? [] : [`the balances changed by ${createdAmount}`];
+    for (const { prefix, versions } of this.#mirrors) {
+      const isCurrent = async () => {
+        const records = await this.#client.read(WALLETS);
+        return WALLETS.every((key) => versions.get(key) === records.getVersion(key));
+      };
+      if (!(await pollUntil(30_000, isCurrent, { intervalMs: 500 })))
+        violations.push(`the mirror of the prefix "${prefix}" differs from the ledger`);
+    }
+    return violations;
+  }
+
+  async #followChanges(mirror) {
+    for await (const batch of this.#client.followChanges(mirror.prefix, mirror.height)) {
+      for (const { key, version } of batch.changes)
+        if (key.startsWith("soak/wallet/")) mirror.versions.set(key, version);
+      mirror.height = batch.height;
+      this.counts.feed_changes += batch.changes.length;
+    }
   }
 
   #countError = (error) => {
@@ -74,9 +93,10 @@ export class MatchLoad {
 
   async #countItems(activity, items, maxCount = Infinity) {
     let count = 0;
-    for await (const item of items) {
-      this.counts[activity] += activity === "feed_changes" ? item.changes.length : 1;
-      if (++count >= maxCount) return;
+    try {
+      for (; count < maxCount && !(await items.next()).done; count++) this.counts[activity]++;
+    } finally {
+      await items.return();
     }
   }
 

@@ -48,6 +48,10 @@ async function readMetrics(node) {
 export async function sampleNode(node) {
   const sample = sampleProcess(node.pid);
   if (!sample) return undefined;
+  if (!node.environment?.MIMALLOC_PURGE_DELAY) {
+    sample.retainedMemoryBytes = sample.memoryBytes;
+    delete sample.memoryBytes;
+  }
   if (node.data_dir) {
     sample.diskBytes = countPathBytes(node.data_dir);
     const names = readOptional(() => fs.readdirSync(node.data_dir)) ?? [];

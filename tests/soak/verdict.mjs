@@ -1,34 +1,24 @@
 /**
- * Compares the last third of the samples with the second. In the first, the caches fill and the retentions elapse.
+ * Compares the medians of the last two thirds of the samples. In the first, the caches fill and the retentions elapse.
  *
  * From then on only the charged state may grow, because names and outcomes are retained for a day. The archives'
  * own sizes explain nothing: a retention that does not work would raise them too.
  */
 const MEBIBYTE = 1 << 20;
 
-const findMaximum = (values) => Math.max(...values);
 const findMedian = (values) => values.toSorted((a, b) => a - b)[values.length >> 1];
 
 /**
  * `stateFactor` is the growth for each byte of charged state, as the sizing guide gives it. The tolerance is the greater
- * of `minTolerance` and `toleranceFraction` of the size. It covers the phases of compactions, and that a
- * node keeps the memory of its greatest burst.
+ * of `minTolerance` and `toleranceFraction` of the size. It covers the phases of compactions and of faults.
  */
 const RESOURCES = {
-  memoryBytes: {
-    summarize: findMaximum,
-    stateFactor: 2,
-    toleranceFraction: 0.05,
-    minTolerance: 16 * MEBIBYTE,
-  },
-  diskBytes: {
-    summarize: findMedian,
-    stateFactor: 3,
-    toleranceFraction: 0.1,
-    minTolerance: 16 * MEBIBYTE,
-  },
-  fileCount: { summarize: findMedian, stateFactor: 0, toleranceFraction: 0.1, minTolerance: 20 },
-  threadCount: { summarize: findMedian, stateFactor: 0, toleranceFraction: 0.1, minTolerance: 4 },
+  memoryBytes: { stateFactor: 2, toleranceFraction: 0.05, minTolerance: 8 * MEBIBYTE },
+  // Of a node that keeps its freed memory, as by default. Any new greatest burst raises it.
+  retainedMemoryBytes: { stateFactor: 2, toleranceFraction: 0.15, minTolerance: 32 * MEBIBYTE },
+  diskBytes: { stateFactor: 3, toleranceFraction: 0.1, minTolerance: 16 * MEBIBYTE },
+  fileCount: { stateFactor: 0, toleranceFraction: 0.1, minTolerance: 20 },
+  threadCount: { stateFactor: 0, toleranceFraction: 0.1, minTolerance: 4 },
 };
 
 /** Returns undefined for a node without a state, or without metrics in this sample. */
@@ -54,7 +44,7 @@ export function judgeGrowth(samples) {
     const stateGrowth = Math.max(0, laterState - earlierState || 0);
     for (const [resource, rule] of Object.entries(RESOURCES)) {
       if (!(resource in samples[0].nodes[name])) continue;
-      const [earlier, later] = listValues((node) => node?.[resource]).map(rule.summarize);
+      const [earlier, later] = listValues((node) => node?.[resource]).map(findMedian);
       const explained = rule.stateFactor * stateGrowth;
       const tolerance = Math.max(rule.minTolerance, rule.toleranceFraction * earlier);
       const unit = resource.endsWith("Bytes") ? MEBIBYTE : 1;

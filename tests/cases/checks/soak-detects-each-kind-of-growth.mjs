@@ -10,6 +10,7 @@ function createSamples(edit) {
     const minute = index / 12;
     const node = {
       memoryBytes: (800 + 2 * minute) * MEBIBYTE,
+      retainedMemoryBytes: (900 + 2 * minute) * MEBIBYTE,
       diskBytes: (200 + 6 * minute + 16 * (minute % 4)) * MEBIBYTE,
       fileCount: 130 + (index % 50 === 0 ? minute * 10 : 0),
       threadCount: 90,
@@ -23,13 +24,15 @@ function createSamples(edit) {
 
 const DEFECTS = {
   "memoryMiB of archive": ({ node, minute }) => (node.memoryBytes += 6 * minute * MEBIBYTE),
+  "retainedMemoryMiB of archive": ({ node, minute }) =>
+    (node.retainedMemoryBytes += 15 * minute * MEBIBYTE),
   "diskMiB of archive": ({ node, minute }) => {
     node.metrics.archive_history_bytes = 4 * minute * MEBIBYTE;
     node.diskBytes += node.metrics.archive_history_bytes;
   },
   "fileCount of archive": ({ node, minute }) => (node.fileCount += 2 * minute),
   "threadCount of archive": ({ node, minute }) => (node.threadCount += minute),
-  "to -Infinity": ({ sample, minute }) => minute > 29 && delete sample.nodes.archive,
+  "to NaN": ({ sample, minute }) => minute > 29 && delete sample.nodes.archive,
   "no finishes": ({ sample }) => (sample.counts.finishes = Math.min(sample.counts.finishes, 300)),
 };
 
