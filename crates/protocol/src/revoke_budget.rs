@@ -24,8 +24,8 @@ pub const TAKEOVER_TIME: Duration = Duration::from_millis(600);
 pub const STALL_BLOCKS: u64 = 5;
 /// A standby needs this long for its promotion, the base, a credit and the commit.
 pub const TAKEOVER_BLOCKS: u64 = 4;
-/// The final revoke of a delegation that has asked for a standby waits this much longer than a TTL.
-/// So the primary can fail at the end of that TTL, and its standby still has time to take over.
+/// A principal's revoke of a delegation with `standby` waits this much longer than a TTL, unless it
+/// follows an automatic one. So the primary can fail at the end of the TTL, and the standby still takes over.
 pub const STANDBY_EXTENSION_BLOCKS: u64 = STALL_BLOCKS + TAKEOVER_BLOCKS;
 /// For a timer's period and one exchange between an executor and the leader.
 const REQUEST_TIME: Duration = Duration::from_millis(500);

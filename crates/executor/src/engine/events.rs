@@ -112,7 +112,10 @@ impl Engine {
             }
             LedgerResponse::RevokesPending(numbers) => self.prepare_hand_backs(&numbers),
             LedgerResponse::HandoverRequested(groups) => {
-                self.update_standby(now, |standby, _| standby.replicas.request_promotions(&groups));
+                self.update_standby(now, |standby, _| {
+                    standby.replicas.request_promotions(&groups);
+                    standby.groups.confirm_handovers(&groups, now);
+                });
             }
             LedgerResponse::Received { id } => self.handle_upload_answer(node, id, None, now),
             LedgerResponse::Uploaded { id, offset, has_gap } => {

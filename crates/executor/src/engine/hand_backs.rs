@@ -23,6 +23,8 @@ struct HandBack {
     start_height: Height,
     /// The last block with evidence.
     progress_height: Height,
+    /// It began as an automatic revoke, and so has no extension.
+    was_automatic: bool,
 }
 
 #[derive(Default)]
@@ -35,8 +37,9 @@ pub(super) struct HandBacks {
 
 impl HandBacks {
     /// A repeated revoke keeps its deadline.
-    pub fn insert_revoke(&mut self, number: DelegationNumber, height: Height) {
-        let hand_back = HandBack { start_height: height, progress_height: height };
+    pub fn insert_revoke(&mut self, number: DelegationNumber, height: Height, is_automatic: bool) {
+        let hand_back =
+            HandBack { start_height: height, progress_height: height, was_automatic: is_automatic };
         self.pending.entry(number).or_insert(hand_back);
     }
 
@@ -56,9 +59,7 @@ impl Engine {
     }
 
     fn compute_handover_heights(&mut self, height: Height, now: Time) -> BTreeMap<GroupId, Height> {
-        let Self {
-            hand_backs, automatic_revokes, delegations, channels, voters, checkpointer, ..
-        } = self;
+        let Self { hand_backs, delegations, channels, voters, checkpointer, .. } = self;
         let HandBacks { pending, credit_height, ttl_blocks } = hand_backs;
         let (commits, uplink) = (&checkpointer.commits, &voters.transfers.uplink);
         let uploads = BTreeMap::from_iter(commits.iterate_uploads(uplink, now));
@@ -67,29 +68,32 @@ impl Engine {
         );
         let round_trip_blocks = uplink.count_round_trip_blocks();
         let mut heights = BTreeMap::new();
-        pending.retain(|&number, HandBack { start_height, progress_height }| {
+        pending.retain(|&number, HandBack { start_height, progress_height, was_automatic }| {
             let ttl_height = *start_height + *ttl_blocks;
             // Interrupted attempts can each show progress, so none holds a group beyond the TTL
             // if the standby has the extension after it.
-            let (deadline, upload_height) = match automatic_revokes.contains(number) {
+            let (deadline, upload_height) = match was_automatic {
                 true => (ttl_height, height),
                 false => (
                     ttl_height + STANDBY_EXTENSION_BLOCKS,
                     height.min(ttl_height.saturating_sub(STALL_BLOCKS)),
                 ),
             };
-            let mut is_too_slow = false;
+            let mut cannot_commit = false;
             let group = match (loading_groups.get(&number), delegations.find_index(number)) {
                 (None, None) => return false,
                 (Some(&group), _) => group,
                 (None, Some(index)) => {
                     let evidence_height = match uploads.get(&number) {
                         _ if delegations.schedule.is_held(index) => height,
-                        _ if commits.refusals.has_refusal(number) => Height::ZERO,
+                        _ if commits.refusals.has_refusal(number) => {
+                            cannot_commit = commits.refusals.has_reached_threshold(number);
+                            Height::ZERO
+                        }
                         Some(&UploadState::Progressing(id)) => {
                             let block_count =
                                 ttl_height.count_since(height + COMMIT_BLOCKS).max(COMMIT_BLOCKS);
-                            is_too_slow =
+                            cannot_commit =
                                 uplink.exceeds_upload_time(id, BLOCK_TIME * block_count as u32);
                             upload_height
                         }
@@ -105,7 +109,7 @@ impl Engine {
             let last_height = deadline.saturating_sub(TAKEOVER_BLOCKS);
             let stall_height = *progress_height + round_trip_blocks;
             // A stalled primary hands over even later, because the standby then holds the recovery.
-            let handover_height = match is_too_slow && height <= last_height {
+            let handover_height = match cannot_commit && height <= last_height {
                 true => height,
                 false => {
                     last_height.clamp(stall_height + MIN_STALL_BLOCKS, stall_height + STALL_BLOCKS)

@@ -66,7 +66,7 @@ impl Engine {
         self.start_load(height, member.notice.clone());
         if member.is_revoked {
             self.voters.transfers.loader.mark_revoked(member.notice.number);
-            self.hand_backs.insert_revoke(member.notice.number, height);
+            self.hand_backs.insert_revoke(member.notice.number, height, false);
         }
         // The replica's reference keeps the program compiled until the match has its own.
         if let Some(ReplicaMember { state, timer, modules: _modules }) = replica {

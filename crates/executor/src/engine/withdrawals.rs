@@ -51,10 +51,6 @@ impl AutomaticRevokes {
         self.revokes.insert(number, AutomaticRevoke { height, arrival_time: now, requests: None });
     }
 
-    pub fn contains(&self, number: DelegationNumber) -> bool {
-        self.revokes.contains_key(&number)
-    }
-
     pub fn remove_revoke(&mut self, number: DelegationNumber) {
         self.revokes.remove(&number);
     }
@@ -89,7 +85,8 @@ impl Batch {
 impl Engine {
     /// Handles a revoke in the block at `height`, which is automatic if `automatic_revokes` has it.
     pub(super) fn start_revocation(&mut self, number: DelegationNumber, height: Height) {
-        self.hand_backs.insert_revoke(number, height);
+        let is_automatic = self.automatic_revokes.revokes.contains_key(&number);
+        self.hand_backs.insert_revoke(number, height, is_automatic);
         let has_additions = self.voters.transfers.loader.mark_revoked(number);
         self.standby.groups.lost.record_revoke(number);
         self.unreachable.remove_report(number);

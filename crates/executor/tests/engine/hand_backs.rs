@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::DEFAULT_LEASE_TTL_BLOCKS;
 use leasehold_protocol::revoke_budget::STANDBY_EXTENSION_BLOCKS;
+use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::*;
 
 use crate::checkpoints::{create_value, get_end_reason};
@@ -115,6 +116,54 @@ fn commits_an_automatically_revoked_delegation_through_the_standby_after_an_over
         let (_, is_reverted) = get_end_reason(&cluster.executors[STANDBY], assignment).unwrap();
         assert!(!is_reverted || overloaded_blocks > 9, "{context}");
     }
+}
+
+/// Bug 61. The ledger fails with the standby's request in its queue, and seals no block for 3 s.
+#[test]
+fn detaches_no_standby_that_takes_over_during_an_outage_of_the_ledger() {
+    for is_requested_by_leader in [false, true] {
+        let (mut cluster, assignment) = revoke_match(b"applied");
+        cluster.executors[PRIMARY].drops_credits = true;
+        cluster.executors[STANDBY].holds_commits = true;
+        let group = cluster.get_group(assignment);
+        for executor in cluster.executors.iter_mut().filter(|_| is_requested_by_leader) {
+            let request = LedgerResponse::HandoverRequested(vec![(group.id, group.epoch)]);
+            executor.engine.handle_ledger_response(executor.leader, request, executor.now);
+        }
+        let is_change =
+            |sent: &SignedTransaction| matches!(sent.transaction.body, Body::Reconfigure { .. });
+        cluster.advance_time(limits::BLOCK_TIME / 4);
+        while !cluster.executors[STANDBY].held_commits.iter().any(is_change) {
+            cluster.seal_block(None);
+            cluster.advance_time(limits::BLOCK_TIME);
+        }
+        cluster.advance_time(Duration::from_secs(2));
+        cluster.executors[STANDBY].holds_commits = false;
+        cluster.advance_time(Duration::from_secs(1));
+        cluster.seal_block(None);
+        let context = format!("is_requested_by_leader {is_requested_by_leader}");
+        let primary = cluster.find_executor(cluster.get_group(assignment).primary);
+        assert_eq!(primary, STANDBY, "{context}");
+        assert_returned(&mut cluster, assignment, b"applied", &context);
+    }
+}
+
+/// Bug 371, as in seed 41010362 of the simulator on `87d9b86c`. The executor's own revoke has no
+/// extension, so its standby gets nearly all of the TTL.
+#[test]
+fn hands_over_at_once_after_a_revoke_for_refusals() {
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    cluster.executors[PRIMARY].commit_refusal = Some(Error::Invalid("base".to_owned()));
+    (cluster.executors[PRIMARY].credit, cluster.executors[STANDBY].credit) = (400, 0);
+    cluster.apply_put(PRIMARY, &mut writer, b"applied");
+    while !cluster.executors[PRIMARY].state.is_revoked(assignment.number) {
+        cluster.run_blocks(1);
+    }
+    cluster.run_blocks(2);
+    assert_eq!(cluster.find_executor(cluster.get_group(assignment).primary), STANDBY);
+    cluster.run_blocks(10);
+    cluster.executors[STANDBY].credit = 400;
+    assert_returned(&mut cluster, assignment, b"applied", "refusals");
 }
 
 /// Each checkpoint needs 1 s of the primary's link.

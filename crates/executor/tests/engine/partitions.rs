@@ -120,6 +120,21 @@ fn asks_nothing_after_a_reset_until_the_ledger_has_answered() {
     }
 }
 
+/// The isolated executor's delay must not run while its peer cannot ask either.
+#[test]
+fn keeps_the_group_from_an_isolated_executor_after_an_outage_of_the_ledger() {
+    for role in [0, 1] {
+        let (mut cluster, assignment, _, pair) = start_unsaved_match(4);
+        cluster.cut_from_executors(pair[role], [true, true]);
+        let (group, _) = cluster.await_change(assignment, |cluster, elapsed| {
+            for executor in &mut cluster.executors {
+                executor.drops_responses = elapsed < Duration::from_millis(700);
+            }
+        });
+        assert_eq!(cluster.find_executor(group.primary), pair[1 - role], "role {role}");
+    }
+}
+
 #[test]
 fn keeps_the_group_from_an_executor_that_has_lost_all_its_peers() {
     for role in [0, 1] {

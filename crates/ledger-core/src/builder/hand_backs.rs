@@ -15,12 +15,15 @@ use leasehold_protocol::{
     UnreachableReport, WriteCredit,
 };
 
-use super::Builder;
+use super::{Allowance, Builder, OpenBlock, QueuedCommit};
 use crate::{ConnectionId, Output};
 
 /// A healthy primary returns a revoked delegation within this many blocks, also if it has spent the
 /// revoke's time looking for a leader.
 const HAND_BACK_BLOCKS: u64 = 2;
+
+/// The rest of the block is for failovers, renewals and expiries.
+const FINAL_CHECKPOINT_PERCENT: u32 = 75;
 
 /// What the transactions of one kind name, with their signers.
 #[derive(Default)]
@@ -65,6 +68,8 @@ pub(super) struct HandBacks {
     answer_deadlines: BTreeMap<LeaseId, Time>,
     /// The writes of small and of large checkpoints with a deadline that have no credit yet.
     demands: BTreeMap<LeaseId, [u32; 2]>,
+    /// `drive_hand_backs` has run since the last opening.
+    has_waited: bool,
     /// What can still be advanced before the next opening.
     spare_writes: u32,
     published_height: Height,
@@ -180,6 +185,7 @@ impl Builder {
     }
 
     pub fn drive_hand_backs(&mut self, now: Time, state: &State) -> Vec<Output> {
+        self.hand_backs.has_waited = true;
         let revokes = self.hand_backs.list_final_revokes(state);
         let handovers = self.list_handovers(now, state, &revokes);
         let HandBacks { reports, announced, published_height, .. } = &mut self.hand_backs;
@@ -216,6 +222,24 @@ impl Builder {
             .filter(|_| self.credits.find_connection(lease) != Some(connection))?;
         let response = LedgerResponse::ReportedUnreachable(numbers.iter().copied().collect());
         Some(Output::Respond { connection, response })
+    }
+
+    /// Starts a block that follows a slow one. An advanced credit has reserved no room, the next
+    /// block may be too late, and a promotion would make the primary's checkpoints stale.
+    pub(super) fn apply_final_checkpoints(&mut self, block: &mut OpenBlock) {
+        if !std::mem::take(&mut self.hand_backs.has_waited) {
+            return;
+        }
+        let state = block.pending.get_state();
+        let ends_revoked = |commit: &QueuedCommit| {
+            matches!(&commit.transaction.transaction.body, Body::Commit(Commit { checkpoints, .. })
+                if checkpoints.iter().any(|sent| sent.ending.is_some() && state.is_revoked(sent.delegation)))
+        };
+        let write_count = block.get_free_writes() * FINAL_CHECKPOINT_PERCENT / 100;
+        let allowance = Allowance { write_count, may_skip: true };
+        let commits =
+            self.commits.take_commits(block.pending.get_bundler(), allowance, ends_revoked);
+        block.apply_commits(&commits);
     }
 
     /// Follows an opening. Elections can make blocks slow although each is published promptly.
@@ -259,7 +283,8 @@ impl Builder {
         credits
     }
 
-    /// Returns each standby's request for the groups with a revoked member whose primary has had its time.
+    /// Returns the requests for the groups with a revoked member whose primary has had its time. Both
+    /// executors get one, so that the primary does not detach a standby that falls silent to take over.
     fn list_handovers(
         &self,
         now: Time,
@@ -300,10 +325,12 @@ impl Builder {
                 // Without credit, the standby could send nothing either.
                 && !demands.contains_key(&group.primary)
             {
-                handovers.entry(standby).or_default().insert((group.id, group.epoch));
+                for lease in [standby, group.primary] {
+                    handovers.entry(lease).or_default().insert((group.id, group.epoch));
+                }
             }
         }
         let create_request = |groups| LedgerResponse::HandoverRequested(Vec::from_iter(groups));
-        handovers.into_iter().map(|(standby, groups)| (standby, create_request(groups))).collect()
+        handovers.into_iter().map(|(lease, groups)| (lease, create_request(groups))).collect()
     }
 }

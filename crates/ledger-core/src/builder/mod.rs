@@ -327,6 +327,7 @@ impl Builder {
         self.meter.begin_block(state);
         self.credits.begin_block(now, |lease| state.find_lease(lease).is_some());
         block.executable_writes = self.limit_commit_writes(executable_writes);
+        self.apply_final_checkpoints(&mut block);
         self.apply_reconfigurations(&mut block);
         let renewal_writes = self.apply_renewals(&mut block) + self.reserve_renewals(&mut block);
         self.apply_reassignments(&mut block);

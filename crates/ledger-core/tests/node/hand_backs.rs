@@ -9,6 +9,7 @@ use leasehold_protocol::*;
 
 use crate::fixture::*;
 use crate::liveness::start_cluster;
+use crate::withdrawals::hand_back;
 
 const NUMBER: DelegationNumber = DelegationNumber(1);
 
@@ -117,4 +118,24 @@ fn repeats_a_report_on_the_next_connection_of_its_executor() {
     node.sequencer.handle_command(node.now, Command::Demand { connection, lease, demand });
     node.dispatch_outputs();
     assert!(node.take_responses(ALICE).contains(&report));
+}
+
+/// Bug 61. An advanced credit reserves no room, and a promotion would make the checkpoint stale.
+#[test]
+fn includes_a_queued_final_checkpoint_first_after_a_slow_block() {
+    let (mut node, lease) = start_match();
+    node.commit_log();
+    node.submit_body(BOB, Body::Revoke(vec![NUMBER]));
+    node.seal_block();
+    delay_publication(&mut node, 2000);
+    for index in 0..2 * BLOCK_WRITES {
+        node.submit_body(ALICE, create_write(&format!("key/{index}"), b"value"));
+    }
+    hand_back(&mut node, lease, NUMBER.0);
+    node.commit_log();
+    let block = node.run_block();
+    assert_eq!(block.transactions[0].kind, TransactionKind::Commit);
+    assert!(block.transactions.len() >= BLOCK_WRITES as usize / 2);
+    let end = node.get_view().state.find_delegation(NUMBER).unwrap().end.clone();
+    assert_eq!(end.map(|end| (end.reason, end.is_reverted)), Some((EndReason::Revoked, false)));
 }

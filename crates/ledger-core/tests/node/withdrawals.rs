@@ -29,7 +29,7 @@ fn run_blocks(node: &mut Node, lease: LeaseId, block_count: u64) {
     }
 }
 
-fn hand_back(node: &mut Node, lease: LeaseId, number: u64) {
+pub fn hand_back(node: &mut Node, lease: LeaseId, number: u64) {
     let records = RecordSet::copy_values([None].into_iter());
     let mut delta = Vec::new();
     DeltaEncoder::default().encode_delta(&records, &records, &mut delta);

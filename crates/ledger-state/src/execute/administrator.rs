@@ -57,6 +57,7 @@ impl PendingBlock {
     ) -> Continuation {
         self.state.maps.indexes.remove_withdrawn(number);
         self.state.maps.indexes.take_automatic(number);
+        self.state.maps.indexes.remove_extended(number);
         if !self.state.maps.indexes.take_reclaimed(number) {
             return continuation;
         }

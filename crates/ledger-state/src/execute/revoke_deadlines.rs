@@ -10,15 +10,6 @@ use super::PendingBlock;
 use crate::State;
 
 impl State {
-    /// Whether the revoke of this active delegation has the standby's extension. An automatic one has
-    /// no time for it, and its revert is recoverable. That of a withdrawal waits for any progress.
-    fn is_revoke_extended(&self, number: DelegationNumber) -> bool {
-        self.get_rules().extends_protected_revokes
-            && self.find_delegation(number).is_some_and(|row| row.membership.is_some())
-            && !self.maps.indexes.is_automatic(number)
-            && !self.maps.indexes.is_withdrawn(number)
-    }
-
     /// Whether a block at `height` is past the deadline of the delegation's revoke at `revoke_height`.
     fn is_revoke_overdue(
         &self,
@@ -27,7 +18,7 @@ impl State {
     ) -> bool {
         let deadline = revoke_height + self.get_parameters().lease_ttl_blocks;
         deadline + STANDBY_EXTENSION_BLOCKS <= height
-            || (deadline <= height && !self.is_revoke_extended(number))
+            || (deadline <= height && !self.maps.indexes.is_extended(number))
     }
 
     pub(super) fn iterate_overdue_revokes(
@@ -70,7 +61,7 @@ impl State {
         (indexes.iterate_revoked(lease, owner))
             .take_while(move |&(height, _)| height <= max_height)
             .filter(move |&(height, number)| match number {
-                _ if self.is_revoke_extended(number) => height <= protected,
+                _ if indexes.is_extended(number) => height <= protected,
                 _ if indexes.is_automatic(number) => height <= automatic,
                 _ => height <= unprotected && !indexes.is_withdrawn(number),
             })

@@ -8,6 +8,7 @@ use crate::delegation::Delegation;
 use crate::store::{ByteMap, define_map_set, encode_tuple};
 
 const WITHDRAWN_TAG: u64 = 1;
+const EXTENDED_TAG: u64 = 1;
 
 define_map_set! {
     /// An active delegation is in exactly one of the first two maps. So a transaction that names a
@@ -20,7 +21,8 @@ define_map_set! {
         /// The set of `(number)` of active delegations that an administrator has revoked, and of
         /// `(number, WITHDRAWN_TAG)` of those that only a withdrawal has.
         reclaimed: ByteMap,
-        /// The set of `(number)` of active delegations that only their executor has revoked.
+        /// The set of `(number)` of active delegations that only their executor has revoked, and of
+        /// `(number, EXTENDED_TAG)` of those whose revoke has the standby's extension.
         automatic_revokes: ByteMap,
         /// The set of `(owner, number)` of active and resumable delegations.
         owner_delegations: ByteMap,
@@ -156,6 +158,20 @@ impl DelegationIndexes {
         owner: PrincipalId,
     ) -> impl Iterator<Item = (Height, DelegationNumber)> {
         self.iterate_revoked(lease, owner).filter(|&(_, number)| self.is_automatic(number))
+    }
+
+    pub fn insert_extended(&mut self, number: DelegationNumber) {
+        self.automatic_revokes.insert_tuple(&[number.0, EXTENDED_TAG]);
+    }
+
+    pub fn is_extended(&self, number: DelegationNumber) -> bool {
+        self.automatic_revokes.get_value(&encode_tuple(&[number.0, EXTENDED_TAG])).is_some()
+    }
+
+    pub fn remove_extended(&mut self, number: DelegationNumber) {
+        if self.is_extended(number) {
+            self.automatic_revokes.remove_tuple(&[number.0, EXTENDED_TAG]);
+        }
     }
 
     pub fn insert_reclaimed(&mut self, number: DelegationNumber) {

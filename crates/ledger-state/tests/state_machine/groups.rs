@@ -182,6 +182,17 @@ fn keeps_the_deadline_of_a_revoke_across_a_promotion() {
     assert_eq!(pair.get_info().end.unwrap().height, deadline);
 }
 
+/// Its 15 s began when the writers lost the executor.
+#[test]
+fn does_not_extend_an_automatic_revoke_that_the_owner_repeats() {
+    let mut pair = Pair::new();
+    let assignment = pair.get_info().assignment;
+    let deadline = revoke_automatically(&mut pair.ledger, assignment) + TTL;
+    pair.ledger.submit_batch(OWNER, Body::Revoke(vec![pair.number])).unwrap();
+    pair.ledger.advance_blocks(30);
+    assert_eq!(pair.get_info().end.unwrap().height, deadline);
+}
+
 #[test]
 fn survives_the_expiry_of_either_lease_and_reverts_after_both() {
     for is_primary_first in [true, false] {

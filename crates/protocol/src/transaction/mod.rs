@@ -296,9 +296,9 @@ pub enum Expiry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevokeHeights {
     pub automatic: Height,
-    /// The final revokes of delegations without `standby`.
+    /// The final revokes without `STANDBY_EXTENSION_BLOCKS`.
     pub unprotected: Height,
-    /// The other final revokes.
+    /// Those with it.
     pub protected: Height,
 }
 

@@ -248,7 +248,7 @@ pub enum LedgerResponse {
     PublicAddresses(PublicAddresses),
     /// For a primary, while a block is slow: the leader has received revokes of these delegations.
     RevokesPending(Vec<crate::DelegationNumber>),
-    /// For the standby of these groups: their primary is late with a revoked member's final checkpoint.
+    /// For both executors of these groups: their primary is late with a revoked member's final checkpoint.
     HandoverRequested(Vec<(crate::GroupId, crate::GroupEpoch)>),
 }
 

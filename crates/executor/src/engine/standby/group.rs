@@ -15,6 +15,8 @@ use crate::engine::clients::channels::Channels;
 use crate::engine::clients::gate::{Gate, GateIndex, GateMember};
 use crate::engine::state::delegations::DelegationIndex;
 
+/// A request can just miss a seal.
+const PROMOTION_BLOCKS: u64 = 2;
 /// The state that one call copies, which takes about 0.1 ms.
 const COPY_SLICE_BYTES: usize = 96 * 1024;
 /// Separates the queries of a group that has no usable candidate.
@@ -56,6 +58,8 @@ pub(super) struct Group {
     is_handing_over: bool,
     /// From this height on, the standby takes over to meet the deadline of a member's revoke.
     pub revoke_handover_height: Height,
+    /// The feed's height when the standby fell silent.
+    silence_height: Option<Height>,
 }
 
 impl Group {
@@ -75,6 +79,7 @@ impl Group {
             writer_probe: None,
             is_handing_over: false,
             revoke_handover_height: Height::MAX,
+            silence_height: None,
         }
     }
 
@@ -272,16 +277,23 @@ impl Group {
         }
         // Writers reach both executors of a broken link. The primary then keeps the group, because
         // an exchange would make each executor's matches depend on the other's survival.
+        let is_yielding = self.is_handing_over || context.height >= self.revoke_handover_height;
         let isolation = match isolation {
-            // A standby that takes over falls silent, and its request must precede a detachment.
-            _ if self.is_handing_over || context.height >= self.revoke_handover_height => {
-                Isolation::Likely
-            }
+            _ if is_yielding => Isolation::Likely,
             Isolation::Possible if self.probe_writers(context).is_answered() => Isolation::Unlikely,
             _ => isolation,
         };
         if let Some(standby) = self.standby.as_mut().filter(|_| self.request != Request::Detach) {
-            let has_failed = standby.monitor.poll_timeout(context, ping, isolation, false);
+            self.silence_height = (standby.monitor.is_suspecting())
+                .then(|| self.silence_height.unwrap_or(context.height));
+            // A standby that takes over falls silent, and its request must precede a detachment.
+            // Time alone does not ensure that, because an outage of the ledger loses the request.
+            let may_be_promoted = is_yielding
+                && self
+                    .silence_height
+                    .is_some_and(|height| context.height < height + PROMOTION_BLOCKS);
+            let has_failed =
+                standby.monitor.poll_timeout(context, ping, isolation, false) && !may_be_promoted;
             let is_overdue = standby.leaving_periods >= Some(MAX_LEAVING_PERIODS);
             // A stream that is still open keeps releasing outputs until the ledger has decided.
             if has_failed || (is_overdue && ping.poll_answer(context, &mut standby.min_ping_id)) {

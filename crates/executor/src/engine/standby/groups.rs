@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorResponse, RequestId, StreamStatus, decode_messages};
 use leasehold_protocol::{
-    Error, GroupChange, GroupId, GroupInfo, GroupReport, Height, LeaseId, Location, PrimaryTerm,
-    Time,
+    Error, GroupChange, GroupEpoch, GroupId, GroupInfo, GroupReport, Height, LeaseId, Location,
+    PrimaryTerm, Time,
 };
 
 use super::candidates::Candidates;
@@ -301,6 +301,15 @@ impl Groups {
             now
         });
         time == now
+    }
+
+    /// The leader has asked the standbys of `groups` to take over, each in the given epoch.
+    pub fn confirm_handovers(&mut self, groups: &[(GroupId, GroupEpoch)], now: Time) {
+        for &(id, epoch) in groups {
+            if self.groups.get(&id).is_some_and(|group| group.info.epoch == epoch) {
+                self.request_handover(id, now);
+            }
+        }
     }
 
     /// Replaces all heights of the previous call.

@@ -145,6 +145,8 @@ pub(super) struct PeerMonitor {
     has_failed: bool,
     /// Set once the silence is suspicious.
     min_ping_id: Option<RequestId>,
+    /// `silent_periods` when the ledger had answered that ping.
+    answer_periods: Option<u32>,
 }
 
 impl PeerMonitor {
@@ -190,6 +192,8 @@ impl PeerMonitor {
             self.peer_timeout_periods = peer_timeout_periods;
             self.silent_periods = self.silent_periods.min(peer_silent_periods);
             self.min_ping_id = self.min_ping_id.filter(|_| self.is_suspecting());
+            self.answer_periods = (self.min_ping_id.and(self.answer_periods))
+                .map(|period_count| period_count.min(self.silent_periods));
         }
     }
 
@@ -207,10 +211,11 @@ impl PeerMonitor {
         isolation: Isolation,
         has_client_contact: bool,
     ) -> bool {
-        if !self.is_suspecting() {
+        if !self.is_suspecting() || !ping.poll_answer(context, &mut self.min_ping_id) {
             return false;
         }
-        let has_answer = ping.poll_answer(context, &mut self.min_ping_id);
+        // The delay starts only now, because without the ledger the peer could not ask either.
+        let answer_periods = *self.answer_periods.get_or_insert(self.silent_periods);
         let delay_periods = match isolation {
             Isolation::Likely => BLOCK_PERIODS,
             // A reset arrived over the network, so it is no sign of isolation.
@@ -219,7 +224,7 @@ impl PeerMonitor {
             Isolation::Possible => 2 * TIE_PERIODS,
             Isolation::Unlikely => 0,
         };
-        self.silent_periods >= self.get_timeout_periods() + delay_periods && has_answer
+        self.silent_periods >= self.get_timeout_periods().max(answer_periods) + delay_periods
     }
 }
 
