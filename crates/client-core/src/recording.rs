@@ -23,7 +23,8 @@ pub struct RecordingFrame {
     pub time_ms: u64,
     /// Present if a writer called the program, and the reader may see that slot's inputs.
     pub input: Option<Vec<u8>>,
-    /// The transactions since the previous frame that no archive has. `state` includes them.
+    /// The transactions since the previous frame that no archive has, or that precede the first one of
+    /// a reset slot's reader. `state` includes them.
     pub missed_count: u64,
 }
 

@@ -84,7 +84,8 @@ pub struct RecordedState {
     /// The sum of the times of the earlier delegations' last committed entries.
     pub base_time_ms: u64,
     pub time_ms: u64,
-    /// No archive has the entries between the query's start and this state.
+    /// No archive has the entries between the query's start and this state, or the reader may not
+    /// see them.
     pub follows_hole: bool,
     pub snapshot: Box<Snapshot>,
 }

@@ -13,7 +13,7 @@ use crate::signing::split_signature;
 use crate::wire::{decode_value, encode_value};
 use crate::{
     ChainId, DelegationNumber, Error, Height, LeaseId, PublicKey, Scope, SignaturePurpose,
-    SigningKey, SlotIndex, Terms, check_limit,
+    SigningKey, SlotGeneration, SlotIndex, Terms, check_limit,
 };
 
 const TOKEN_VERSION: u8 = 5;
@@ -71,6 +71,14 @@ impl Access {
             Self::Writer { scope, .. } => Some(scope),
             _ => None,
         }
+    }
+
+    /// Returns the reset of its slot before which a filtered token reads nothing, because its records
+    /// and inputs were then another player's.
+    pub fn find_reset(&self) -> Option<(SlotIndex, SlotGeneration)> {
+        let Self::Writer { slot, scope, .. } = self else { return None };
+        (scope.readable.is_some() && scope.slot_generation > 0)
+            .then_some((*slot, scope.slot_generation))
     }
 
     /// Checks that the owner has neither closed nor reset a writer's slot.

@@ -83,11 +83,7 @@ impl<'a> Rights<'a> {
         matches!(*self.access, Access::Writer { slot, .. } if cause == UpdateCause::Slot(slot))
     }
 
-    /// Returns the reset of its slot before which a filtered token reads nothing, because its records
-    /// and inputs were then another player's.
     pub fn find_reset(&self) -> Option<(SlotIndex, SlotGeneration)> {
-        let Access::Writer { slot, scope, .. } = self.access else { return None };
-        (scope.readable.is_some() && scope.slot_generation > 0)
-            .then_some((*slot, scope.slot_generation))
+        self.access.find_reset()
     }
 }

@@ -86,42 +86,60 @@ impl<'a> Reader<'a> {
     }
 
     pub fn read_page(&self, start: RecordingStart) -> io::Result<Reading> {
-        let first_index = match self.rights.find_reset() {
-            Some((slot, generation)) => self.recording.find_reset_index(slot, generation),
-            None => Some(0),
-        };
-        // The chunk that shows a reset first may be in a gap.
-        if first_index != Some(0) && !self.are_holes(0, first_index.unwrap_or(EntryIndex::MAX)) {
-            return Ok(Reading::Missing);
+        if let Some((slot, generation)) = self.rights.find_reset() {
+            return self.read_after_reset(self.recording.find_reset_index(slot, generation), start);
         }
-        let Some(first_index) = first_index else {
-            return Ok(self.create_page(self.origin, EntryIndex::MAX, Stop::Reached));
-        };
         match start {
-            RecordingStart::After(index) if index >= first_index => self.read_entries(index),
+            RecordingStart::After(index) => self.read_entries(index),
             RecordingStart::Latest => match self.find_state(EntryIndex::MAX)? {
-                // A state that precedes a gap may still have the records of the slot's previous player.
-                Some((state, stop))
-                    if self.rights.find_reset().is_none()
-                        || (stop == Stop::Reached && state.get_index() >= first_index) =>
-                {
-                    self.create_state_page(state, false, stop)
-                }
-                _ => self.read_first_state(first_index),
+                Some((state, stop)) => self.create_state_page(state, false, stop),
+                None => self.read_state(0, false),
             },
-            _ => self.read_first_state(first_index),
+            RecordingStart::Beginning => self.read_state(0, false),
         }
     }
 
-    /// The states that follow a slot's reset may still have the previous player's records. So its
-    /// holder begins with one that it could read elsewhere: that before its first transaction, or else
-    /// the last committed one.
-    fn read_first_state(&self, first_index: EntryIndex) -> io::Result<Reading> {
-        if self.rights.find_reset().is_none() {
-            return self.read_state(first_index, false);
+    /// The states that follow a slot's reset may still have the previous player's records. So whatever
+    /// `start` names, its holder gets nothing before a state that it could read elsewhere: that before
+    /// its first transaction, or else the last committed one.
+    fn read_after_reset(
+        &self,
+        reset_index: Option<EntryIndex>,
+        start: RecordingStart,
+    ) -> io::Result<Reading> {
+        // The chunk that shows a reset first may be in a gap.
+        if reset_index != Some(0) && !self.are_holes(0, reset_index.unwrap_or(EntryIndex::MAX)) {
+            return Ok(Reading::Missing);
         }
-        let mut index = first_index;
-        'search: for (segment, span) in &self.spans {
+        let Some(reset_index) = reset_index else {
+            return Ok(self.create_page(self.origin, EntryIndex::MAX, Stop::Reached));
+        };
+        match start {
+            // A follower polls here, which needs no search.
+            RecordingStart::After(index) if self.spans.iter().all(|span| span.1.end <= index) => {
+                return self.read_entries(index);
+            }
+            RecordingStart::Latest => {
+                // A state that precedes a gap is not the last committed one.
+                if let Some((state, Stop::Reached)) = self.find_state(EntryIndex::MAX)? {
+                    return self.create_state_page(state, false, Stop::Reached);
+                }
+            }
+            _ => {}
+        }
+        let first_index = self.find_holder_start(reset_index)?;
+        match start {
+            RecordingStart::After(index) if index >= first_index => self.read_entries(index),
+            _ if !self.are_holes(reset_index, first_index) => Ok(Reading::Missing),
+            _ => self.read_state(first_index, matches!(start, RecordingStart::After(_))),
+        }
+    }
+
+    /// Returns the index of the state before the first stored transaction of the reader's slot after
+    /// `reset_index`, or else the last committed index.
+    fn find_holder_start(&self, reset_index: EntryIndex) -> io::Result<EntryIndex> {
+        let mut index = reset_index;
+        for (segment, span) in &self.spans {
             for stored in &segment.ranges {
                 let range = stored.start.max(index).max(span.start)..stored.end.min(span.end);
                 let mut is_own = false;
@@ -132,16 +150,12 @@ impl<'a> Reader<'a> {
                     })?;
                 }
                 if is_own {
-                    index -= 1;
-                    break 'search;
+                    return Ok(index - 1);
                 }
             }
             index = index.max(span.end);
         }
-        match self.are_holes(first_index, index) {
-            true => self.read_state(index, false),
-            false => Ok(Reading::Missing),
-        }
+        Ok(index)
     }
 
     /// Whether nobody will fill the gaps between these states.

@@ -313,11 +313,16 @@ fn a_delay_counts_on_the_slowest_clock_of_the_latest_term() {
     }
 }
 
-/// Returns the index of the first state that `slot` reads with a filter after its first reset.
-fn find_start_index(fixture: &Fixture, slot: SlotIndex, start: RecordingStart) -> Option<u64> {
+/// That of a token with a filter, after the first reset of `slot`.
+fn create_new_player_access(slot: SlotIndex) -> Access {
     let scope = TokenOptions::for_calls().to_scope().unwrap();
     let scope = Scope { readable: Some("key".into()), slot_generation: 1, ..scope };
-    let page = fixture.read_page(Access::Writer { origin: ORIGIN, slot, scope }, start, false)?;
+    Access::Writer { origin: ORIGIN, slot, scope }
+}
+
+/// Returns the index of the first state that `slot` reads with a filter after its first reset.
+fn find_start_index(fixture: &Fixture, slot: SlotIndex, start: RecordingStart) -> Option<u64> {
+    let page = fixture.read_page(create_new_player_access(slot), start, false)?;
     Some(page.state?.snapshot.sequence.0)
 }
 
@@ -345,6 +350,28 @@ fn a_new_player_starts_at_its_first_transaction_or_the_last_committed_state() {
     fixture.store_upload(create_reset_upload(1, (5, 8), 1));
     assert_eq!(starts.map(|start| find_start_index(&fixture, 1, start)), [Some(8); 3]);
     assert_eq!(starts.map(|start| find_start_index(&fixture, 0, start)), [3, 8, 3].map(Some));
+}
+
+#[test]
+fn no_position_gives_a_new_player_anything_from_before_its_start() {
+    // The reset is at index 3, and the entries 6 and 7 are a hole. Slot 1 has no transaction.
+    let mut fixture = Fixture::new();
+    for (range, generation) in [((0, 0), 0), ((0, 3), 0), ((3, 5), 1), ((7, 7), 1), ((7, 10), 1)] {
+        fixture.store_upload(create_reset_upload(1, range, generation));
+    }
+    fixture.apply_change(describe_delegation(1, 10, Phase::Active));
+    let read_after = |slot, index| {
+        let start = RecordingStart::After(index);
+        let page = fixture.read_page(create_new_player_access(slot), start, true).unwrap();
+        let state = page.state.map(|state| (state.snapshot.sequence.0, state.follows_hole));
+        (state, decode_messages::<RecordedEntry<'_>>(&page.entries).count())
+    };
+    for index in 0..10 {
+        assert_eq!(read_after(1, index), (Some((10, true)), 0), "index {index}");
+    }
+    assert_eq!(read_after(1, 10), (None, 0));
+    let expected = [(Some((3, true)), 0), (None, 2), (Some((7, true)), 0), (None, 3)];
+    assert_eq!([2, 3, 5, 7].map(|index| read_after(0, index)), expected);
 }
 
 #[test]

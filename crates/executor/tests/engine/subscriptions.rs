@@ -234,6 +234,66 @@ fn withholds_the_unreadable_records_of_missed_updates() {
     assert!(!second.missed_updates.windows(6).any(|bytes| bytes == b"secret"));
 }
 
+/// Returns a token with a read filter for slot 1 after its first reset.
+fn sign_new_player_token(assignment: Assignment) -> bytes::Bytes {
+    let options = TokenOptions { readable: Some("m/0".into()), ..TokenOptions::default() };
+    let scope = Scope { slot_generation: 1, ..options.to_scope().unwrap() };
+    crate::tokens::create_player_open(assignment, 1, scope).token
+}
+
+#[test]
+fn a_new_player_continues_from_no_position_before_its_first_subscription() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let mut writer = fixture.open_writer(assignment);
+    let mut snapshots = Vec::new();
+    for value in [b"before the reset", b"after the reset.", b"after a cleanup."] {
+        snapshots.push(fixture.open_channel(create_subscription(assignment)).unwrap().1.snapshot);
+        fixture.apply(&mut writer, &encode_put(0, value)).unwrap();
+        let reset = Body::ResetSlot { delegation: assignment.number, slot: 1, generation: 0 };
+        fixture.submit(reset).unwrap();
+    }
+    let continue_from = |fixture: &mut Fixture, snapshot| {
+        let token = sign_new_player_token(assignment);
+        let open = Open { token, ..create_continuation(assignment, snapshot) };
+        let (subscriber, opened) = fixture.open_channel(open).unwrap();
+        fixture.send_requests(subscriber.connection, &[ExecutorRequest::Close { channel: 0 }]);
+        opened
+    };
+    let first = continue_from(&mut fixture, &snapshots[0]);
+    assert!(first.missed_updates.is_empty());
+    fixture.apply(&mut writer, &encode_put(0, b"after its open")).unwrap();
+    for snapshot in &snapshots {
+        assert!(continue_from(&mut fixture, snapshot).missed_updates.is_empty());
+    }
+    let second = continue_from(&mut fixture, &first.snapshot);
+    assert_eq!(check_continuation(&first.snapshot, &second), [4]);
+}
+
+#[test]
+fn a_promoted_standby_knows_the_first_subscription_of_a_new_player() {
+    use crate::standby::{PRIMARY, STANDBY, start_match};
+    let (mut cluster, assignment, mut writer) = start_match(2);
+    let old = cluster.open_channel(PRIMARY, create_subscription(assignment)).unwrap().1;
+    let reset = Body::ResetSlot { delegation: assignment.number, slot: 1, generation: 0 };
+    cluster.submit(reset);
+    cluster.apply_put(PRIMARY, &mut writer, b"previous player");
+    let token = sign_new_player_token(assignment);
+    let open = Open { token: token.clone(), ..create_subscription(assignment) };
+    let first = cluster.open_channel(PRIMARY, open).unwrap().1;
+    cluster.apply_put(PRIMARY, &mut writer, b"new player");
+    cluster.kill_executor(PRIMARY);
+    cluster.exchange_messages();
+    cluster.seal_block(None);
+    cluster.reopen_writer(assignment);
+    let assignment = Assignment { lease: cluster.get_group(assignment).primary, ..assignment };
+    for (snapshot, expected) in [(&old.snapshot, &[][..]), (&first.snapshot, &[2])] {
+        let open = Open { token: token.clone(), ..create_continuation(assignment, snapshot) };
+        let opened = cluster.open_channel(STANDBY, open).unwrap().1;
+        assert_eq!(check_continuation(snapshot, &opened), expected);
+    }
+}
+
 fn list_served(mut poll: impl FnMut() -> Option<ConnectionId>) -> Vec<ConnectionId> {
     std::iter::from_fn(&mut poll).collect()
 }

@@ -98,6 +98,12 @@ pub enum StreamRecord<'a> {
         #[serde(with = "serde_bytes")]
         encoding: &'a [u8],
     },
+    /// A token with a read filter has subscribed, as the first of this generation of a reset slot.
+    SlotSubscribed {
+        member: MemberIndex,
+        slot: crate::SlotIndex,
+        generation: crate::SlotGeneration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

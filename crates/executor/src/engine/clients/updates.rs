@@ -34,6 +34,13 @@ impl Channels {
             let log = UpdateLog::new(&delegation.machine).with_base(Some(&delegation.machine));
             self.set_update_log(delegation, Some(log));
         }
+        let reset = self.connections.get_channel(address).authorization.get_access().find_reset();
+        if let Some((reset @ (slot, generation), log)) = reset.zip(delegation.update_log.as_mut())
+            && log.record_subscription(reset)
+        {
+            let create_record = |member| StreamRecord::SlotSubscribed { member, slot, generation };
+            self.replicate_record(delegation, create_record);
+        }
     }
 
     fn set_update_log(&mut self, delegation: &mut Delegation, log: Option<Box<UpdateLog>>) {
@@ -159,7 +166,9 @@ pub(in crate::engine) fn encode_missed_updates(
     position: UpdatePosition,
 ) -> Vec<u8> {
     let (mut output, mut filtered_delta) = (Vec::new(), Vec::new());
-    for mut update in delegation.update_log.iter().flat_map(|log| log.list_updates(position)) {
+    let reset = authorization.get_access().find_reset();
+    for mut update in delegation.update_log.iter().flat_map(|log| log.list_updates(position, reset))
+    {
         if let Some(filter) = authorization.get_read_filter() {
             filter
                 .filter_delta(delegation.machine.get_keys(), update.delta, &mut filtered_delta)

@@ -39,7 +39,8 @@ pub(in crate::engine) struct ReplicaMember {
 impl ReplicaMember {
     pub fn new(mut state: MemberState, modules: &mut Modules, now: Time) -> Self {
         if state.has_update_log && state.update_log.is_none() {
-            state.update_log = Some(UpdateLog::new(&state.machine));
+            let log = state.update_log.insert(UpdateLog::new(&state.machine));
+            state.subscribed_resets.drain(..).for_each(|reset| _ = log.record_subscription(reset));
         }
         if let Some(((time_ms, generations), log)) =
             state.recording.take().zip(state.update_log.as_mut())
@@ -219,6 +220,11 @@ impl Replica {
             StreamRecord::KeepUpdates { member, is_enabled } => {
                 let state = &mut find_member(&mut self.members, member)?.state;
                 state.update_log = is_enabled.then(|| UpdateLog::new(&state.machine));
+            }
+            StreamRecord::SlotSubscribed { member, slot, generation } => {
+                if let Some(log) = &mut find_member(&mut self.members, member)?.state.update_log {
+                    log.record_subscription((slot, generation));
+                }
             }
             StreamRecord::Annotation { member, time_ms, input } => {
                 if let Some(recorder) = find_member(&mut self.members, member)?.find_recorder() {

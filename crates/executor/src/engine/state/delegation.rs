@@ -20,7 +20,7 @@ use super::prefetch::prefetch_record_pages;
 use super::presence::SlotPresence;
 use super::recorder::Recorder;
 use super::timer::{LedgerClock, Timer};
-use super::update_log::UpdateLog;
+use super::update_log::{SlotReset, UpdateLog};
 
 /// The cost of a snapshot without records, in bytes of other work.
 const SNAPSHOT_BYTES: usize = 512;
@@ -41,6 +41,8 @@ pub(in crate::engine) struct MemberState<Machine = DelegationMachine> {
     pub timer: Option<TimerPosition>,
     /// A standby that gets a copy starts an empty log.
     pub has_update_log: bool,
+    /// Their tokens may continue from that log's start.
+    pub subscribed_resets: Vec<SlotReset>,
     /// The clock and the slots' generations of a recorded delegation, whose standby starts a recorder
     /// with the copy.
     pub recording: Option<(u64, SlotGenerations)>,
@@ -156,6 +158,8 @@ impl Delegation {
             owner: self.owner,
             programs: self.list_programs(),
             has_update_log: self.update_log.is_some(),
+            subscribed_resets: (self.update_log.as_ref())
+                .map_or_else(Vec::new, |log| log.list_subscribed_resets()),
             recording: (self.update_log.as_ref())
                 .and_then(|log| log.recorder.as_ref())
                 .map(|recorder| (recorder.read_clock_ms(now), self.terms.slot_generations.clone())),
@@ -176,6 +180,7 @@ impl Delegation {
             programs,
             timer,
             has_update_log,
+            subscribed_resets: Vec::new(),
             recording: None,
             update_log,
         }

@@ -3,8 +3,8 @@
 use leasehold_machine::DelegationMachine;
 use leasehold_protocol::wire::{append_value, decode_messages};
 use leasehold_protocol::{
-    KeyTable, LogEntry, RecordSet, UpdateCause, UpdateEntry, UpdatePosition, UpdateWriter,
-    apply_write_set,
+    KeyTable, LogEntry, RecordSet, SlotGeneration, SlotIndex, UpdateCause, UpdateEntry,
+    UpdatePosition, UpdateWriter, apply_write_set,
 };
 
 use super::recorder::Recorder;
@@ -28,7 +28,12 @@ pub(in crate::engine) struct UpdateLog {
     base: Option<(KeyTable, RecordSet)>,
     /// Present if the delegation is recorded. The log then stays without subscribers.
     pub recorder: Option<Box<Recorder>>,
+    /// At most one for each slot. Earlier updates may have the previous player's records.
+    first_subscriptions: Vec<(SlotReset, UpdatePosition)>,
 }
+
+/// What `Access::find_reset` returns.
+pub(in crate::engine) type SlotReset = (SlotIndex, SlotGeneration);
 
 fn get_position(machine: &DelegationMachine) -> UpdatePosition {
     UpdatePosition {
@@ -43,7 +48,15 @@ impl UpdateLog {
         let end = get_position(machine);
         let create_segment = || Segment { start: end, encodings: Vec::new() };
         let (previous, current) = (create_segment(), create_segment());
-        Box::new(Self { previous, current, end, idle_segment_count: 0, base: None, recorder: None })
+        Box::new(Self {
+            previous,
+            current,
+            end,
+            idle_segment_count: 0,
+            base: None,
+            recorder: None,
+            first_subscriptions: Vec::new(),
+        })
     }
 
     /// For a primary, whose `machine` is at the log's end. A standby passes `None`.
@@ -131,8 +144,37 @@ impl UpdateLog {
         self.idle_segment_count < 3 || self.recorder.is_some()
     }
 
-    /// Returns the updates after `position`, or none if the log does not have them all.
-    pub fn list_updates(&self, position: UpdatePosition) -> Vec<UpdateEntry<'_>> {
+    /// Lets the tokens of `reset` continue from the log's end on. Returns false if they already could.
+    pub fn record_subscription(&mut self, reset: SlotReset) -> bool {
+        let is_first = self.first_subscriptions.iter().all(|first| first.0 != reset);
+        if is_first {
+            self.first_subscriptions.retain(|((slot, _), _)| *slot != reset.0);
+            self.first_subscriptions.push((reset, self.end));
+        }
+        is_first
+    }
+
+    pub fn list_subscribed_resets(&self) -> Vec<SlotReset> {
+        self.first_subscriptions.iter().map(|first| first.0).collect()
+    }
+
+    /// Returns the updates after `position`, or none if the log does not have them all, or if
+    /// `position` precedes the first subscription of a token of `reset`.
+    pub fn list_updates(
+        &self,
+        position: UpdatePosition,
+        reset: Option<SlotReset>,
+    ) -> Vec<UpdateEntry<'_>> {
+        let is_allowed = |reset| {
+            self.first_subscriptions.iter().any(|(other, first)| {
+                *other == reset
+                    && (first.sequence, first.addition_count)
+                        <= (position.sequence, position.addition_count)
+            })
+        };
+        if !reset.is_none_or(is_allowed) {
+            return Vec::new();
+        }
         let segments = [&self.previous, &self.current].into_iter();
         let updates = segments.flat_map(|segment| decode_messages(&segment.encodings));
         let mut start = self.previous.start;
