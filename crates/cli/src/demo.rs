@@ -6,13 +6,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
-use leasehold_client::{Client, Delegation, Error, Transaction};
+use leasehold_client::{
+    Client, Delegation, Error, Event, EventStream, Profile, State, Transaction,
+};
 use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::{interval, sleep};
+use tokio::time::{interval, sleep, timeout};
 
 const OTHER_MATCH_COUNT: usize = 200;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const TOKEN_VALIDITY: Duration = Duration::from_secs(600);
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(30);
 const INITIAL_COINS: i64 = 100;
 const ENTRY_FEE: u64 = 10;
 const ANN: &str = "wallet/ann";
@@ -27,8 +31,9 @@ pub fn run_demo() -> Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let directory = tempfile::Builder::new().prefix("leasehold-demo-").tempdir()?;
-    print_step(1, "Start five ledger nodes and two executors, each in its own process");
-    let cluster = Cluster::start(ClusterOptions::new(std::env::current_exe()?, directory.path()))?;
+    print_step(1, "Start five voters, two executors, an archive and a relay, each as a process");
+    let options = ClusterOptions::new(std::env::current_exe()?, directory.path());
+    let cluster = Cluster::start(ClusterOptions { archive_count: 1, relay_count: 1, ..options })?;
     print_line!("   dashboard: {}", cluster.get_node(NodeId::Ledger(0)).http);
     runtime.block_on(async {
         tokio::select! {
@@ -48,13 +53,14 @@ fn print_step(number: u8, title: &str) {
 async fn play_demo(cluster: &Cluster) -> Result<()> {
     let client = Client::new(&cluster.get_profile())?;
     let (game, other_matches) = start_matches(&client).await?;
-    play_ticks(&client, &game).await?;
+    play_ticks(&client, &game, &mut Spectator::join(cluster, &game).await?).await?;
     print_step(5, "A marketplace tries to sell the sword while it is in play");
     match client.write(Transaction::new().put(SWORD, "carol")).await {
         Err(error) if error.get_code() == "delegated" => print_line!("   refused: {error}"),
         result => bail!("expected the direct write to be refused, but it returned {result:?}"),
     }
     kill_executor(cluster, &client, &game).await?;
+    print_history(&client).await?;
     finish_matches(&client, &game, other_matches).await
 }
 
@@ -81,7 +87,7 @@ async fn start_matches(client: &Client) -> Result<(Delegation, Vec<OtherMatch>)>
     Ok((game, others))
 }
 
-async fn play_ticks(client: &Client, game: &Delegation) -> Result<()> {
+async fn play_ticks(client: &Client, game: &Delegation, spectator: &mut Spectator) -> Result<()> {
     print_step(4, "Play: the executor applies each tick, and the ledger follows by checkpoints");
     let mut ticker = interval(TICK_INTERVAL);
     for tick in 1..=30 {
@@ -89,9 +95,14 @@ async fn play_ticks(client: &Client, game: &Delegation) -> Result<()> {
         let start_time = Instant::now();
         let applied = game.apply(Transaction::new().add(TICK, 1)).await?;
         let latency = start_time.elapsed();
+        let seen_tick = spectator.receive_tick(tick).await?;
         if tick % 10 == 0 {
-            let visible = client.read([TICK]).await?.get_integer(TICK).unwrap_or(0);
-            print_line!("   tick {tick} applied in {latency:.0?}; spectators see tick {visible}");
+            let delay = start_time.elapsed();
+            let stored_tick = client.read([TICK]).await?.get_integer(TICK).unwrap_or(0);
+            print_line!(
+                "   tick {tick} applied in {latency:.0?}; the spectator has tick {seen_tick} after \
+                 {delay:.0?}, and the ledger has tick {stored_tick}"
+            );
         }
         if tick == 30 {
             let height = applied.committed().await?.height;
@@ -131,8 +142,25 @@ async fn kill_executor(cluster: &Cluster, client: &Client, game: &Delegation) ->
     Ok(())
 }
 
+async fn print_history(client: &Client) -> Result<()> {
+    print_step(8, "Ask the archive where the sword has been");
+    let mut after_height = None;
+    loop {
+        let page = client.read_history(SWORD, after_height).await?;
+        for block in &page.blocks {
+            for change in &block.changes {
+                let owner = String::from_utf8_lossy(change.value.as_deref().unwrap_or_default());
+                let (height, cause) = (block.height, change.cause.get_name());
+                print_line!("   height {height}: {cause}, and it belongs to {owner}");
+            }
+        }
+        let Some(next_height) = page.next_after else { return Ok(()) };
+        after_height = Some(next_height);
+    }
+}
+
 async fn finish_matches(client: &Client, game: &Delegation, others: Vec<OtherMatch>) -> Result<()> {
-    print_step(8, "Finish the other matches, and check the ledger");
+    print_step(9, "Finish the other matches, and check the ledger");
     sleep(Duration::from_secs(1)).await;
     let moved_count = others.iter().filter(|other| other.has_moved()).count();
     let counts = try_join_all(others.into_iter().map(|other| other.finish(client))).await?;
@@ -148,6 +176,41 @@ async fn finish_matches(client: &Client, game: &Delegation, others: Vec<OtherMat
     let outcome = client.get_delegation(game.get_number()).await?;
     ensure!(outcome.end.is_some_and(|end| end.is_reverted), "match/42 did not revert");
     Ok(())
+}
+
+/// A client without a key. Its observer's token takes it to the profile's relay.
+struct Spectator {
+    _handle: Delegation,
+    events: EventStream,
+    state: State,
+}
+
+impl Spectator {
+    async fn join(cluster: &Cluster, game: &Delegation) -> Result<Self> {
+        let client = Client::new(&Profile { key: None, ..cluster.get_profile() })?;
+        let (token, events) =
+            (game.issue_observer_token(TOKEN_VALIDITY)?, client.create_event_stream());
+        let handle = client.join(token).subscribe().events(&events, 0).await?;
+        let relay = &cluster.get_node(NodeId::Relay(0)).name;
+        print_line!("   a spectator without a key follows match/42 through {relay}");
+        Ok(Self { state: handle.get_snapshot().clone(), _handle: handle, events })
+    }
+
+    /// Applies updates until its tick is at least `min_tick`, and returns that tick.
+    async fn receive_tick(&mut self, min_tick: u64) -> Result<u64> {
+        loop {
+            if let Some(tick) = self.state.get_integer(TICK).filter(|&tick| tick >= min_tick) {
+                return Ok(tick);
+            }
+            let next = timeout(UPDATE_TIMEOUT, self.events.next_event()).await;
+            match next.context("the spectator got no update")?.1 {
+                Event::Update(update) => self.state.apply_update(&update)?,
+                Event::Opened(state) => self.state = State::clone(&state),
+                Event::Closed(error) => return Err((*error).into()),
+                _ => {}
+            }
+        }
+    }
 }
 
 /// A match that counts its ticks in one record.

@@ -410,6 +410,14 @@ fn demo_shows_each_step_and_removes_its_directory() -> Result<()> {
     {
         assert!(text.contains(step), "{text}");
     }
+    assert!(
+        text.contains("through relay-") && text.contains("the spectator has tick 30 "),
+        "{text}"
+    );
+    let history = text.lines().filter_map(|line| line.strip_prefix("   height ")?.split_once(": "));
+    let expected = [("write", "ann"), ("lock", "ann"), ("revert", "ann"), ("write", "carol")]
+        .map(|(cause, owner)| format!("{cause}, and it belongs to {owner}"));
+    assert_eq!(Vec::from_iter(history.map(|(_, change)| change)), expected, "{text}");
     assert_eq!(directory.path().read_dir()?.count(), 0);
     Ok(())
 }
