@@ -24,6 +24,12 @@ pub use self::compilation::{
 pub use self::instance::Program;
 pub use self::time_limit::{MAX_UNTIMED_FUEL, set_epoch_handler, start_epoch_thread};
 
+/// Allocates the calling thread's signal stack of 256 KiB. Otherwise its first call into a program
+/// does, and panics if the programs have used up a limit on address space.
+pub fn prepare_thread() {
+    wasmtime::Engine::tls_eager_initialize();
+}
+
 /// Returns the seed of a call in a match with a public seed. It applies the finalizer of
 /// MurmurHash3, so that the streams of consecutive calls are unrelated.
 pub fn derive_call_seed(match_seed: u64, sequence: Sequence) -> u64 {

@@ -48,10 +48,14 @@ await runCase({ ignoresRejections: true }, async () => {
   const game = await startMatch("match", large, limited);
   const result = await withTimeout(game.call("move"), 90_000).catch((error) => error);
   const info = await getLatestDelegation(client, game.number);
-  return result === TIMEOUT || result instanceof Error
-    ? {
-        hasPassed: false,
-        message: `the match ended on ${info.executor} as ${info.end?.reason} and was not moved: ${info.programError}`,
-      }
-    : { hasPassed: true, message: `the match runs on ${info.executor}` };
+  const hasRun = result !== TIMEOUT && !(result instanceof Error);
+  const expected = isControl ? limited : unlimited;
+  if (hasRun && info.executor !== expected.name)
+    throw new Error(`the match ran on ${info.executor} instead of ${expected.name}`);
+  return {
+    hasPassed: hasRun,
+    message: hasRun
+      ? `the match runs on ${info.executor}`
+      : `the match ended on ${info.executor} as ${info.end?.reason} and was not moved: ${info.programError}`,
+  };
 });

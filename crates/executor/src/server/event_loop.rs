@@ -165,6 +165,7 @@ impl EventLoop {
     ) -> io::Result<()> {
         leasehold_metrics::watch_listener("client_connections", &self.limiter);
         self.context.engine.set_utilization_clock(read_clock);
+        leasehold_runtime::prepare_thread();
         leasehold_runtime::set_epoch_handler(busy_notices::send_notices);
         let mut events = Events::with_capacity(MAX_EVENTS);
         while !self.context.engine.is_drained() {

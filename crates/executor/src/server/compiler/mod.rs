@@ -34,6 +34,8 @@ impl Compiler {
         std::thread::Builder::new().name("executor-compiler".to_owned()).spawn(move || {
             // The child processes inherit this.
             leasehold_os::mark_background();
+            // It runs the programs' start functions.
+            leasehold_runtime::prepare_thread();
             LocalSet::new().block_on(&runtime, schedule_jobs(job_receiver, result_sender));
         })?;
         Ok(Self { jobs, results })
