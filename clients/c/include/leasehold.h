@@ -141,7 +141,8 @@ extern "C" {
 const struct LeaseholdValue *leasehold_get_last_error(void);
 
 // Releases the slots of the client's handles and closes its connections. Its delegations stay
-// active. No other thread may be using it. It does not wait for the network.
+// active. No other thread may be using it. It does not wait for the network: a thread abandons the
+// matches of its cancelled `delegate` calls afterwards, which `leasehold_wait_for_freed_clients` awaits.
 void leasehold_free_client(struct LeaseholdClient *client);
 
 // Starts `method` on `target`, which is a handle, a stream, or 0 for the client. It takes
@@ -216,6 +217,11 @@ void leasehold_handle_disconnect(const struct LeaseholdClient *client,
 // frames, each a payload after its length in four little-endian bytes.
 const struct LeaseholdValue *leasehold_take_output(const struct LeaseholdClient *client,
                                                    uint64_t connection);
+
+// Waits for up to `timeout_ms` until every freed client has abandoned the matches of its cancelled or
+// failed `delegate` calls, and returns whether all have ended. One takes about 20 s, and gives up after
+// 60 s. Call it before the process exits, or those matches keep their fees and locks.
+bool leasehold_wait_for_freed_clients(uint32_t timeout_ms);
 
 // Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
 // map with the path of a `profile`. Instead, it may have a profile's `chain_id` and its `url` or

@@ -55,6 +55,7 @@ static void use_null_client(void) {
   leasehold_handle_disconnect(NULL, 1, NULL);
   leasehold_release(NULL, 1);
   leasehold_free_client(NULL);
+  assert(leasehold_wait_for_freed_clients(0));
 }
 
 static void wait_for_signal(void) {

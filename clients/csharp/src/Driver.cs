@@ -29,11 +29,15 @@ internal sealed class Driver : IDisposable
     private LeaseholdException? failure;
     /// <summary>Is released to report a failure while the heap is full. Its size keeps it off the large object heap.</summary>
     private byte[]? memoryReserve = new byte[64 << 10];
+    private static int hasExitHandler;
 
     public Driver(Fields options)
     {
         client = leasehold_create_client(Values.CreateValue(options));
         if (client == IntPtr.Zero) throw ReadLastError();
+        // A disposed client still abandons the matches of its cancelled calls, which returns their fees.
+        if (Interlocked.Exchange(ref hasExitHandler, 1) == 0)
+            AppDomain.CurrentDomain.ProcessExit += (_, _) => leasehold_wait_for_freed_clients(uint.MaxValue);
         eventThread = new Thread(DispatchEvents) { IsBackground = true, Name = "Leasehold events" };
         eventThread.Start();
     }

@@ -30,6 +30,9 @@ internal static unsafe class Native
     public static extern void leasehold_free_client(IntPtr client);
 
     [DllImport(Library, CallingConvention = Cdecl)]
+    public static extern byte leasehold_wait_for_freed_clients(uint timeoutMs);
+
+    [DllImport(Library, CallingConvention = Cdecl)]
     public static extern IntPtr leasehold_get_last_error();
 
     [DllImport(Library, CallingConvention = Cdecl)]

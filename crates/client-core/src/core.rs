@@ -14,6 +14,7 @@ use slotmap::SlotMap;
 use crate::batches::{Batches, Purpose};
 use crate::call::CallResult;
 use crate::context::Context;
+use crate::delegate_queue::DelegateRequest;
 use crate::environment::{Environment, TICK_INTERVAL};
 use crate::executors::Executors;
 use crate::handle::Handle;
@@ -119,9 +120,13 @@ impl Core {
         self.context.ledger.nodes.get_next_offset(Pool::Archives)
     }
 
-    /// Whether it needs its timer although no call and no handle is open.
+    /// Whether a cancelled or failed call may have created a delegation that it has yet to abandon.
+    /// It then needs its timer and its connections, although no call and no handle is open.
     pub fn has_background_work(&self) -> bool {
-        !self.orphans.is_empty()
+        let is_cancelled = |request: &DelegateRequest| {
+            request.may_report && !self.handles.contains_key(request.member.0)
+        };
+        !self.orphans.is_empty() || self.context.batches.iterate_sent_delegates().any(is_cancelled)
     }
 
     pub fn get_deadline(&self) -> Time {

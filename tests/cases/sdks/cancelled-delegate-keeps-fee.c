@@ -30,5 +30,5 @@ int main(int argument_count, char **arguments) {
   fflush(stdout);
   getchar();
   leasehold_free_client(client);
-  return 0;
+  return leasehold_wait_for_freed_clients(90000) ? 0 : 2;
 }

@@ -1,6 +1,7 @@
 """Connects one client of the native library to an asyncio event loop."""
 
 import asyncio
+import atexit
 import contextlib
 import threading
 from collections.abc import Callable
@@ -17,6 +18,8 @@ _OTHER_LOOP_MESSAGE: Final = "a client can only be used on the event loop that c
 _LOOP_CHECK_INTERVAL_S: Final = 1
 # Other tasks run after this many events.
 _MAX_BATCH_LENGTH: Final = 64
+# The interpreter handles signals only between two native calls.
+_EXIT_POLL_INTERVAL_MS: Final = 100
 
 
 class EventListener(Protocol):
@@ -184,6 +187,13 @@ class Driver:
                 future.set_exception(read_error(value))
         # Last, so that `close` finds the call after an exception.
         self._calls.pop(event.id, None)
+
+
+@atexit.register
+def _wait_for_closed_clients() -> None:
+    """Lets them abandon the matches of their cancelled `delegate` calls, which returns the fees."""
+    while not native.wait_for_freed_clients(_EXIT_POLL_INTERVAL_MS):
+        pass
 
 
 def _read_last_error() -> LeaseholdError:

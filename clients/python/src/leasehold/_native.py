@@ -56,6 +56,9 @@ _EVENT: Final = POINTER(NativeEvent)
 
 create_client = _bind_function("create_client", c_void_p, c_void_p, library=_BLOCKING)
 free_client = _bind_function("free_client", None, c_void_p, library=_BLOCKING)
+wait_for_freed_clients = _bind_function(
+    "wait_for_freed_clients", c_bool, c_uint32, library=_BLOCKING
+)
 wait_for_event = _bind_function("poll_event", _EVENT, c_void_p, c_uint32, library=_BLOCKING)
 poll_event = _bind_function("poll_event", _EVENT, c_void_p, c_uint32)
 get_last_error = _bind_function("get_last_error", c_void_p)

@@ -74,6 +74,8 @@ export const CLIENT_TARGET = 0;
 const CLOSED_MESSAGE = "the client is closed";
 /** A timer that fires this much too late shows that the browser throttles the page. */
 const THROTTLING_THRESHOLD_MS = 500;
+/** How long a closed client keeps trying to abandon the matches of its failed `delegate` calls. */
+const MAX_ABANDONMENT_TIME_MS = 60_000;
 
 export class Driver {
   /** They share one instance of the core, so a trap ends all of them. */
@@ -83,8 +85,10 @@ export class Driver {
   readonly #options: DriverOptions;
   readonly #calls = new Map<number, Deferred<unknown>>();
   readonly #sockets = new Map<number, Socket>();
-  /** 0 once the client is closed. */
+  /** 0 once the client is freed. */
   #client: Pointer;
+  /** Present once the client is closed. */
+  #freeDeadline?: number;
   #timer?: ReturnType<typeof setTimeout>;
   #timerDeadline = Infinity;
   readonly #socketUrls: SocketUrls;
@@ -106,7 +110,7 @@ export class Driver {
   }
 
   get isOpen(): boolean {
-    return this.#client !== 0;
+    return this.#client !== 0 && this.#freeDeadline === undefined;
   }
 
   /** Starts a call. If it creates a handle or a stream, `id` names that too. */
@@ -180,24 +184,41 @@ export class Driver {
   }
 
   close(): void {
-    // The executors need the releases of the slots, which are part of the last output.
-    for (const id of this.listeners.keys()) this.release(id);
+    this.#freeDeadline ??= performance.now() + MAX_ABANDONMENT_TIME_MS;
+    for (const id of [...this.listeners.keys(), ...this.#calls.keys()]) this.release(id);
     this.#runCore(() => {
+      // The executors need the releases of the slots, which are part of this output.
       for (const id of this.#sockets.keys()) this.#transmitOutput(id);
-      this.#core.leasehold_free_client(this.#client);
-      this.#stopWork(createInvalidError(CLOSED_MESSAGE));
+      this.#freeIfDue();
+      this.#failPendingWork(createInvalidError(CLOSED_MESSAGE));
     });
   }
 
-  #stopWork(reason: LeaseholdError): void {
+  /** A closed client runs on until it has abandoned the matches that no caller has received. */
+  #freeIfDue(): void {
+    if (
+      this.#freeDeadline === undefined ||
+      (performance.now() < this.#freeDeadline &&
+        this.#core.leasehold_has_background_work(this.#client))
+    )
+      return;
+    this.#core.leasehold_free_client(this.#client);
+    this.#stopWork();
+  }
+
+  #stopWork(): void {
     Driver.#openDrivers.delete(this);
     this.#client = 0;
     clearTimeout(this.#timer);
     for (const socket of this.#sockets.values()) socket.close();
+    this.#sockets.clear();
+  }
+
+  #failPendingWork(reason: LeaseholdError): void {
     for (const listener of this.listeners.values()) listener.handleClientClosed(reason);
     for (const call of this.#calls.values())
       call.reject(new LeaseholdError("outcome_unknown", `${reason.message}, without an answer`));
-    for (const table of [this.listeners, this.#calls, this.#sockets]) table.clear();
+    for (const table of [this.listeners, this.#calls]) table.clear();
   }
 
   /** Closes every client if `error` is a trap, which is how a panic arrives. Rethrows any other. */
@@ -208,7 +229,10 @@ export class Driver {
     const text = `the client failed with an internal error, so create another: ${cause}`;
     const reason = new LeaseholdError("outcome_unknown", text);
     discardCore();
-    for (const driver of Driver.#openDrivers) driver.#stopWork(reason);
+    for (const driver of Driver.#openDrivers) {
+      driver.#stopWork();
+      driver.#failPendingWork(reason);
+    }
     return reason;
   }
 
@@ -231,7 +255,7 @@ export class Driver {
   }
 
   #checkOpen(): void {
-    if (!this.#client) throw createInvalidError(CLOSED_MESSAGE);
+    if (!this.isOpen) throw createInvalidError(CLOSED_MESSAGE);
   }
 
   #readLastError(): Error {
@@ -280,6 +304,7 @@ export class Driver {
         !this.#core.leasehold_has_background_work(this.#client);
       if (isIdle) [this.#timer, this.#timerDeadline] = [undefined, Infinity];
       else this.#restartTimer(delayMs);
+      this.#freeIfDue();
     });
   };
 

@@ -18,6 +18,27 @@ async fn read_balances<const N: usize>(client: &Client, keys: [&str; N]) -> Resu
 }
 
 #[test]
+fn a_dropped_client_returns_the_fee_of_its_cancelled_delegate() {
+    run_system(keep_defaults, async |system| {
+        let reader = &system.client;
+        reader.write(Transaction::new().add("wallet", 100)).await?;
+        let client = system.create_client("client")?;
+        let delegate = client.delegate("match").keys(["pool"]).fee("wallet", "pool", 10);
+        assert!(delegate.into_future().now_or_never().is_none());
+        assert!(client.has_cancelled_delegations());
+        drop(client);
+        for expected in [90, 100] {
+            let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+            while read_balances(reader, ["wallet"]).await? != [expected] {
+                assert!(tokio::time::Instant::now() < deadline, "the wallet never had {expected}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn late_joiner_pays_into_the_pool_once_and_is_refunded_if_declined() {
     run_system(keep_defaults, async |system| {
         let cli = Cli::new(system);

@@ -38,7 +38,7 @@ pub struct Client {
 pub(super) enum Transport {
     Hosted(Mutex<Connections>),
     #[cfg(not(target_family = "wasm"))]
-    Native(#[expect(dead_code, reason = "it runs until it is dropped")] tokio::runtime::Runtime),
+    Native(#[expect(dead_code, reason = "it runs until it is dropped")] super::native::Runtime),
 }
 
 /// Wakes the threads that wait for an event.
@@ -150,7 +150,8 @@ pub extern "C" fn leasehold_get_last_error() -> *const Value {
 }
 
 /// Releases the slots of the client's handles and closes its connections. Its delegations stay
-/// active. No other thread may be using it. It does not wait for the network.
+/// active. No other thread may be using it. It does not wait for the network: a thread abandons the
+/// matches of its cancelled `delegate` calls afterwards, which `leasehold_wait_for_freed_clients` awaits.
 #[unsafe(no_mangle)]
 pub extern "C" fn leasehold_free_client(client: Option<Box<Client>>) {
     match client {

@@ -3,6 +3,9 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 static FORK_COUNT: AtomicU32 = AtomicU32::new(0);
+/// The freed clients whose threads still run. A child has none of those threads.
+#[cfg(not(target_family = "wasm"))]
+pub(super) static FREED_CLIENT_COUNT: AtomicU32 = AtomicU32::new(0);
 
 /// Identifies the process. Checking it costs no system call, unlike `getpid`.
 #[derive(Clone, Copy)]
@@ -14,6 +17,7 @@ impl ProcessToken {
         {
             extern "C" fn count_fork() {
                 FORK_COUNT.fetch_add(1, Ordering::Relaxed);
+                FREED_CLIENT_COUNT.store(0, Ordering::Relaxed);
             }
             static REGISTRATION: std::sync::Once = std::sync::Once::new();
             REGISTRATION.call_once(|| {

@@ -1,10 +1,61 @@
 //! A client with its own sockets, TLS and timers.
 
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
 use leasehold_client::{Error, Profile, Result};
 
+use super::boundary::catch_panic;
 use super::client::{Client, Transport};
+use super::fork::FREED_CLIENT_COUNT;
 use crate::arguments::Arguments;
 use crate::value::Value;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Does a client's I/O. The tuple's order lets the client send its last output.
+pub(super) struct Runtime(Option<(leasehold_client::Client, tokio::runtime::Runtime)>);
+
+/// Counts in `FREED_CLIENT_COUNT` until it is dropped.
+struct FreedClient(leasehold_client::Client, tokio::runtime::Runtime);
+
+impl Drop for FreedClient {
+    fn drop(&mut self) {
+        FREED_CLIENT_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        // The poisoned lock of a client that has panicked would panic again.
+        let has_work = |client: &leasehold_client::Client| {
+            catch_panic(|| client.has_cancelled_delegations()).unwrap_or(false)
+        };
+        if let Some((client, runtime)) = self.0.take_if(|(client, _)| has_work(client)) {
+            FREED_CLIENT_COUNT.fetch_add(1, Ordering::Relaxed);
+            let freed = FreedClient(client, runtime);
+            let run = move || freed.1.block_on(freed.0.wait_for_cancelled_delegations());
+            // Without a thread, the matches run until their time limit.
+            let builder = std::thread::Builder::new().name("leasehold".to_owned());
+            drop(run_without_signals(|| builder.spawn(run)));
+        }
+    }
+}
+
+/// Waits for up to `timeout_ms` until every freed client has abandoned the matches of its cancelled or
+/// failed `delegate` calls, and returns whether all have ended. One takes about 20 s, and gives up after
+/// 60 s. Call it before the process exits, or those matches keep their fees and locks.
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_wait_for_freed_clients(timeout_ms: u32) -> bool {
+    let (start_time, timeout) = (Instant::now(), Duration::from_millis(timeout_ms.into()));
+    while FREED_CLIENT_COUNT.load(Ordering::Relaxed) > 0 {
+        if start_time.elapsed() >= timeout {
+            return false;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    true
+}
 
 /// Creates a client that does its I/O on one background thread. It takes ownership of `options`, a
 /// map with the path of a `profile`. Instead, it may have a profile's `chain_id` and its `url` or
@@ -24,7 +75,7 @@ pub extern "C" fn leasehold_create_client(options: Option<Box<Value>>) -> Option
             None => leasehold_client::Client::new(&read_profile(options)?)?,
         };
         drop(context);
-        Ok((client, Transport::Native(runtime)))
+        Ok((client.clone(), Transport::Native(Runtime(Some((client, runtime))))))
     })
 }
 

@@ -290,7 +290,7 @@ impl Delegation {
     /// For the C ABI, which drops a handle whose result the application has not received.
     #[doc(hidden)]
     pub fn disown(self) {
-        self.driver.update_core(|core, _| core.disown_handle(self.id));
+        self.driver.disown_handle(self.id);
     }
 
     /// Waits for the handle's last event, and returns its reason.

@@ -272,7 +272,17 @@ impl Driver {
             shared.core.release_handle(id);
             shared.waiters.remove(id);
             shared.perform_actions();
+            if !is_delivered {
+                shared.retain_for_background_work();
+            }
         }
+    }
+
+    pub fn disown_handle(&self, id: HandleId) {
+        self.update(|shared, _| {
+            shared.core.disown_handle(id);
+            shared.retain_for_background_work();
+        });
     }
 
     #[inline]
@@ -401,6 +411,14 @@ pub(crate) type ReplyReceiver = oneshot::Receiver<Result<Reply>>;
 pub(crate) type WatchReceiver = mpsc::Receiver<Result<WatchBlock>>;
 
 impl Shared {
+    /// A host asks the core itself before it frees its client.
+    fn retain_for_background_work(&mut self) {
+        #[cfg(feature = "native")]
+        if let Platform::Native(sockets) = &mut self.platform {
+            sockets.retain_driver(&self.core);
+        }
+    }
+
     fn read_clock(&self) -> Time {
         match self.platform {
             Platform::Hosted(now) => now,

@@ -17,6 +17,10 @@ use super::connection::{FinalOutput, run_connection};
 use super::{Driver, Platform, Shared};
 use crate::{Client, ClientOptions, Error, Profile, Result};
 
+/// How long the abandonment of cancelled delegations may outlast a client. It takes about 20 s.
+const MAX_ABANDONMENT_TIME: Duration = Duration::from_secs(60);
+const ABANDONMENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 impl Client {
     /// Creates a client on the current tokio runtime. It connects when it needs to, and signs with
     /// the profile's key, if the profile has one.
@@ -40,6 +44,21 @@ impl Client {
         match &self.driver.lock().platform {
             Platform::Native(sockets) => sockets.received_bytes,
             Platform::Hosted(_) => 0,
+        }
+    }
+
+    /// Whether a cancelled or failed `delegate` may have created a match that this client has yet to
+    /// abandon. That continues on the runtime for up to 60 s after the client is dropped.
+    pub fn has_cancelled_delegations(&self) -> bool {
+        self.driver.lock().core.has_background_work()
+    }
+
+    /// Waits for up to 60 s while it [has cancelled delegations](Self::has_cancelled_delegations). Call
+    /// it before the runtime ends, or their fees and locks remain until their matches time out.
+    pub async fn wait_for_cancelled_delegations(&self) {
+        let deadline = Instant::now() + MAX_ABANDONMENT_TIME;
+        while self.has_cancelled_delegations() && Instant::now() < deadline {
+            tokio::time::sleep(ABANDONMENT_POLL_INTERVAL).await;
         }
     }
 }
@@ -75,8 +94,15 @@ fn start_driver(profile: &Profile, options: ClientOptions) -> Result<Arc<Driver>
     ledger_addresses.extend_from_slice(&profile.archives);
     let driver = Arc::new_cyclic(|driver| {
         let (driver, runtime, tasks) = (driver.clone(), runtime.clone(), SecondaryMap::new());
-        let sockets =
-            Sockets { driver, runtime, connector, ledger_addresses, tasks, received_bytes: 0 };
+        let sockets = Sockets {
+            driver,
+            runtime,
+            connector,
+            ledger_addresses,
+            tasks,
+            received_bytes: 0,
+            is_retained: false,
+        };
         Driver::new(config, Platform::Native(sockets), read_clock())
     });
     driver.update_core(|core, _| core.set_relays(profile.relays.clone()))?;
@@ -93,6 +119,17 @@ async fn run_timer(driver: Weak<Driver>) {
     }
 }
 
+/// Keeps `driver` alive while its core has background work.
+async fn retain_driver(driver: Arc<Driver>) {
+    let mut remaining_time = MAX_ABANDONMENT_TIME;
+    while !remaining_time.is_zero() && driver.lock().update_retention() {
+        tokio::time::sleep(ABANDONMENT_POLL_INTERVAL).await;
+        if Arc::strong_count(&driver) == 1 {
+            remaining_time = remaining_time.saturating_sub(ABANDONMENT_POLL_INTERVAL);
+        }
+    }
+}
+
 pub(super) struct Sockets {
     /// Tasks hold weak references, so that they end with the last user of the client.
     driver: Weak<Driver>,
@@ -101,6 +138,8 @@ pub(super) struct Sockets {
     ledger_addresses: Vec<String>,
     tasks: SecondaryMap<ConnectionId, ConnectionTask>,
     received_bytes: u64,
+    /// A task of `retain_driver` runs.
+    is_retained: bool,
 }
 
 struct ConnectionTask {
@@ -132,6 +171,16 @@ impl Sockets {
         }
     }
 
+    pub fn retain_driver(&mut self, core: &Core) {
+        if !self.is_retained
+            && core.has_background_work()
+            && let Some(driver) = self.driver.upgrade()
+        {
+            self.is_retained = true;
+            self.runtime.spawn(retain_driver(driver));
+        }
+    }
+
     fn start_task(&mut self, id: ConnectionId, peer: Peer) {
         let address = match peer {
             Peer::Ledger(node) => self.ledger_addresses[usize::from(node)].clone(),
@@ -153,6 +202,13 @@ impl Shared {
             sockets.received_bytes += input.len() as u64;
         }
         self.core.handle_input(now, id, input);
+    }
+
+    /// Returns whether the task of `retain_driver` continues.
+    fn update_retention(&mut self) -> bool {
+        let Platform::Native(sockets) = &mut self.platform else { return false };
+        sockets.is_retained = self.core.has_background_work();
+        sockets.is_retained
     }
 
     /// Wakes `waker` when the connection has output.
