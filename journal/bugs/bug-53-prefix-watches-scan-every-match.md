@@ -15,7 +15,10 @@ A mass revert still ended broad watches. With 20,000 matches of 50 records, on a
 got `gap` (`watches/watch-fails-at-revert-storm`), and a single one got the block after 8.4 s.
 
 - **Cause.** The revert's watch block has the values of all million records in one message, and each watch builds its own. The SDK hears nothing meanwhile, so it moves the watch after 1.2 s, and the next node builds it too.
-- **Partial fix.** A block travels in [parts](../watch-encoding.md). Sharing one block among equal watches would at best have reached the 8.4 s of a single watch, and failed at twice the size.
+- **First fix.** A block travels in [parts](../watch-encoding.md). Sharing one block among equal watches would at best have reached the 8.4 s of a single watch, and failed at twice the size.
 - **Tests.** `sends_a_large_block_in_parts_that_add_up_to_it`.
-- **Open.** On 32 cores the case passed four runs at load averages of 28 to 102, with silences of 6 to 9 s, and failed one at 100 to 150 and one earlier near 100.
-- **Rejected.** Keeping the large block and encoding the later ones ahead. The consumer's own thread is the slow part, and one that reads nothing for 10 s loses its connection anyway.
+- **What remained.** On 32 cores the case passed four runs at load averages of 28 to 102, with silences of 6 to 9 s, and failed two near 100 to 150. The 40 blocks still limited the time for any size.
+- **Second fix.** Each part renews a demand, for which the node keeps that block and all later ones: for 30 blocks, plus one per 4,096 keys (`watch_backlog.rs`). The backlog has at most 750 blocks and a sixteenth of the chain's limit on memory.
+  The sorted keys stay too, so a client whose timeout was shorter than the sort finds them when it returns. The SDK waits 4.8 s between parts, and after a `gap` it returns to the node that was sending.
+- **Rejected.** A pin that belongs to the connection. The consumer's own thread is the slow part, and one that reads nothing for 10 s loses its connection.
+- **Tests.** `keeps_the_blocks_of_a_watch_that_receives_a_large_one_slowly`, `keeps_at_most_five_minutes_of_blocks_for_watches` and `returns_after_a_gap_to_the_node_that_was_sending_a_large_block`.

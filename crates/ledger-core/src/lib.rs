@@ -25,6 +25,7 @@ mod upload_store;
 mod validation;
 mod versions;
 mod view;
+mod watch_backlog;
 
 pub use builder::CpuClock;
 pub use class::{Class, PerClass};

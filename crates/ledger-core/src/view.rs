@@ -15,6 +15,7 @@ use leasehold_protocol::{
 use crate::listed_states::ListedStates;
 use crate::session::watch_cache::WatchCache;
 use crate::upload_store::UploadStore;
+use crate::watch_backlog::WatchBacklog;
 use crate::{Class, Liveness, PeerVersions};
 
 /// A block and its effects.
@@ -108,7 +109,8 @@ impl BlockRecord {
     }
 }
 
-/// Immutable once published, except for `listed_states`, `watch_cache`, `liveness` and `uploads`, so any thread reads it without a lock.
+/// Immutable once published, except for `listed_states`, `watch_cache`, `watch_backlog`, `liveness` and
+/// `uploads`, so any thread reads it without a lock.
 #[derive(Clone)]
 pub struct View {
     pub name: Arc<str>,
@@ -131,6 +133,7 @@ pub struct View {
     parents: VecDeque<Arc<(LogPosition, State)>>,
     pub(crate) listed_states: ListedStates,
     pub(crate) watch_cache: WatchCache,
+    pub watch_backlog: WatchBacklog,
     pub liveness: Liveness,
     pub(crate) uploads: UploadStore,
 }
@@ -153,6 +156,7 @@ impl View {
             parents: VecDeque::new(),
             listed_states: ListedStates::default(),
             watch_cache: WatchCache::default(),
+            watch_backlog: WatchBacklog::default(),
             liveness: Liveness::new(node),
             uploads: UploadStore::default(),
         }
@@ -180,6 +184,19 @@ impl View {
         let oldest = self.get_height() + 1 - self.blocks.len() as u64;
         let offset = height.0.checked_sub(oldest.0).ok_or(Error::Gap { oldest: oldest.0 })?;
         Ok(usize::try_from(offset).ok().and_then(|offset| self.blocks.get(offset)))
+    }
+
+    /// As `find_block`, for a watch that may have fallen behind because of a large block.
+    pub fn find_watch_block(&self, height: Height) -> Result<Option<Arc<BlockRecord>>, Error> {
+        match self.find_block(height) {
+            Ok(block) => Ok(block.cloned()),
+            Err(gap) => self.watch_backlog.find_block(height).map(Some).ok_or(gap),
+        }
+    }
+
+    /// Returns the size of the keys of the large blocks that watches receive, and its limit.
+    pub fn measure_watch_keys(&self) -> (u64, u64) {
+        self.watch_cache.measure_keys()
     }
 
     /// Returns the state at `height`, which this view has reached, or `Error::Gap`.
@@ -235,7 +252,7 @@ impl View {
         (self.position, self.state) = (position, state);
         self.blocks.clear();
         self.parents.clear();
-        (self.listed_states, self.watch_cache) = Default::default();
+        (self.listed_states, self.watch_cache, self.watch_backlog) = Default::default();
     }
 
     pub(crate) fn push_entry(&mut self, position: LogPosition, block: Option<Arc<BlockRecord>>) {
@@ -244,10 +261,12 @@ impl View {
         let parent_state = std::mem::replace(&mut self.state, block.effects.get_state().clone());
         self.parents.push_back(Arc::new((parent_position, parent_state)));
         self.blocks.push_back(block);
+        let mut evicted = None;
         if self.blocks.len() as u64 > FEED_RETENTION_BLOCKS {
             self.listed_states.evict_states(&self.parents[0].1, &self.parents[1].1, &self.state);
-            self.blocks.pop_front();
+            evicted = self.blocks.pop_front();
             self.parents.pop_front();
         }
+        self.watch_cache.evict_keys(self.watch_backlog.advance_height(evicted, &self.state));
     }
 }

@@ -112,6 +112,11 @@ impl BlockEffects {
         Self { parent, state, log, watch_index: OnceLock::new(), intake: OnceLock::new() }
     }
 
+    /// Returns the number of its reverts, feed events, writes and changed delegations.
+    pub fn count_entries(&self) -> usize {
+        self.log.count_entries()
+    }
+
     pub fn get_height(&self) -> Height {
         self.state.get_height()
     }

@@ -166,7 +166,7 @@ impl NodeHandle {
     /// Returns `Error::Gap` for a block that is no longer retained.
     pub async fn wait_for_block(&self, height: Height) -> Result<Arc<BlockRecord>, Error> {
         self.wait_for_height(height).await;
-        let block = self.get_view().find_block(height)?.cloned();
+        let block = self.get_view().find_watch_block(height)?;
         block.ok_or_else(|| Error::Unavailable("this node is recovering".to_owned()))
     }
 

@@ -14,6 +14,8 @@ use crate::{Credential, SortedMap};
 
 /// It doubles up to twice while a watch gets no block, since the round trip may be longer.
 const BLOCK_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Between the parts of a large block, which another node would have to send from its start.
+const PART_TIMEOUT: Duration = BLOCK_TIMEOUT.saturating_mul(4);
 /// A watch fails once the nodes have had no room for it for this long.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -27,6 +29,10 @@ struct Watch {
     /// The last delivered block.
     height: Height,
     node: Option<NodeIndex>,
+    /// It was sending a large block, so it keeps that one for longer than the other nodes do.
+    retaining_node: Option<NodeIndex>,
+    /// The last refusal was `Gap`.
+    has_gap: bool,
     retry_at: Time,
     /// The refusals since the last block.
     refusal_count: usize,
@@ -72,6 +78,8 @@ impl Watches {
             credential,
             height,
             node: None,
+            retaining_node: None,
+            has_gap: false,
             retry_at,
             refusal_count: 0,
             timeout_count: 0,
@@ -109,9 +117,12 @@ impl Watches {
             Ok(Some(block)) => block,
             // The connection's other watches wait behind the parts of a large block.
             Ok(None) if part.len() >= MIN_LARGE_PART_BYTES => {
-                let (node, retry_at) = (watch.node, environment.now + BLOCK_TIMEOUT);
-                let watches = self.active.values_mut().filter(|watch| watch.node == node);
-                return watches.for_each(|watch| watch.retry_at = watch.retry_at.max(retry_at));
+                let (node, retry_at) = (watch.node, environment.now + PART_TIMEOUT);
+                for watch in self.active.values_mut().filter(|watch| watch.node == node) {
+                    (watch.retry_at, watch.refusal_count) = (watch.retry_at.max(retry_at), 0);
+                    watch.retaining_node = node;
+                }
+                return;
             }
             Ok(None) => return watch.retry_at = environment.now + BLOCK_TIMEOUT,
             Err(_) => return self.restart_watch(environment, nodes, id),
@@ -136,6 +147,8 @@ impl Watches {
         let Some(mut watch) = self.active.remove(&id) else { return };
         let now = environment.now;
         watch.refusal_count += 1;
+        watch.has_gap = matches!(error, Error::Gap { .. });
+        watch.retaining_node.take_if(|&mut node| watch.has_gap && watch.node == Some(node));
         match error {
             // A node that has just restarted retains fewer blocks than the others.
             Error::Gap { .. } if watch.refusal_count < nodes.get_indexes(Pool::Ledger).len() => {}
@@ -202,8 +215,10 @@ impl Watches {
         nodes: &mut Nodes,
         mut watch: Box<Watch>,
     ) {
-        let (id, node) =
-            (environment.allocate_request_id(), nodes.choose_node(environment.now, Pool::Ledger));
+        let id = environment.allocate_request_id();
+        // That node gets one attempt for each gap, although a timeout has made it suspect.
+        let retaining_node = watch.retaining_node.filter(|_| std::mem::take(&mut watch.has_gap));
+        let node = retaining_node.or_else(|| nodes.choose_node(environment.now, Pool::Ledger));
         (watch.node, watch.retry_at) = (None, environment.now);
         watch.decoder = WatchDecoder::default();
         if let Some(connection) = node.and_then(|node| nodes.connect_node(environment, node)) {

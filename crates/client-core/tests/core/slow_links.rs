@@ -132,6 +132,42 @@ fn delivers_a_block_at_a_round_trip_above_the_first_timeout() {
 }
 
 #[test]
+fn returns_after_a_gap_to_the_node_that_was_sending_a_large_block() {
+    let mut fixture = start_watch();
+    fixture.advance_time(STEP);
+    let (_, first_connection, id) = fixture.watches.pop_front().unwrap();
+    let send_part = |fixture: &mut Fixture, id, keys: Vec<String>, is_last| {
+        let mut records = Records::default();
+        for _ in &keys {
+            records.values.push_value(None);
+            records.metadata.push(Default::default());
+        }
+        let block = WatchBlock { height: Height(2), keys, records, delegations: vec![] };
+        let part = leasehold_protocol::WatchPart::Records { block, is_last };
+        let part = leasehold_protocol::wire::encode_value(&part).into();
+        fixture.send_from_ledger(first_connection, LedgerResponse::WatchPart { id, part });
+    };
+    send_part(&mut fixture, id, (0..1000).map(|index| format!("{index:020}")).collect(), false);
+    fixture.advance_time(4 * SECOND);
+    assert!(fixture.watches.is_empty());
+    let mut gap_count = 0;
+    for _ in 0..100 {
+        fixture.advance_time(STEP);
+        while let Some((_, connection, id)) = fixture.watches.pop_front() {
+            if connection == first_connection {
+                send_part(&mut fixture, id, Vec::new(), true);
+                assert!(matches!(fixture.core.poll_reply(), Some((_, Ok(Reply::Block(_))))));
+                return assert_eq!(gap_count, 1);
+            }
+            gap_count += 1;
+            let error = protocol::Error::Gap { oldest: 3 };
+            fixture.send_from_ledger(connection, LedgerResponse::Refused { id, error });
+        }
+    }
+    panic!("the watch did not return: {:?}", fixture.core.poll_reply());
+}
+
+#[test]
 fn fails_a_watch_for_which_no_node_has_room() {
     let mut fixture = start_watch();
     for _ in 0..300 {

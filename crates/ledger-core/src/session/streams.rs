@@ -156,7 +156,7 @@ impl Streams {
     pub fn poll_watches(&mut self, view: &View) -> Option<LedgerResponse> {
         let entry = self.watches.first_entry()?;
         let (height, id) = *entry.key();
-        let record = view.find_block(height).transpose()?;
+        let record = view.find_watch_block(height).transpose()?;
         let mut watch = entry.remove();
         Some(match record.and_then(|record| watch.encode_part(view, &record.effects)) {
             Ok((part, is_last)) => {

@@ -41,6 +41,7 @@ impl Watch {
         }
         if let Some((pending, position)) = self.remainder.take() {
             let (block, next) = effects.to_watch_part(&pending.keys, position, viewer);
+            view.watch_backlog.renew_demand(state.get_height(), pending.keys.count_keys());
             self.remainder = next.map(|position| (pending, position));
             let is_last = next.is_none();
             return Ok((encode_value(&WatchPart::Records { block, is_last }).into(), is_last));
@@ -70,7 +71,11 @@ impl Watch {
                 }
             }
         }
-        let part = encodings.get_first_part(&view.watch_cache, effects, (&self.filter, viewer))?;
+        let part = encodings.get_first_part(
+            (&view.watch_cache, &view.watch_backlog),
+            effects,
+            (&self.filter, viewer),
+        )?;
         if !part.keeps_snapshot {
             self.snapshot_tag = None;
             self.forgone_bytes *= usize::from(checkpoint.is_some());

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use leasehold_ledger_state::{BlockEffects, Viewer, WatchKeys};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{DelegationInfo, Error, Height, Sequence, WatchFilter, WatchPart};
+
+use crate::watch_backlog::WatchBacklog;
 
 /// A watch that is further behind encodes its own blocks.
 const SHARED_BLOCK_COUNT: usize = 2;
@@ -17,6 +19,10 @@ const MAX_SHARED_BYTES: usize = 32 * 1024 * 1024;
 const ENTRY_BYTES: usize = 512;
 /// For the keys of the large blocks that are being sent. One list may exceed it.
 const MAX_PENDING_KEY_BYTES: usize = 256 * 1024 * 1024;
+/// A longer list can take longer to sort than a client waits, so it stays for that client's return.
+const MIN_KEPT_KEY_COUNT: usize = 64 * 1024;
+/// A list is kept only while all lists together are within this size.
+const MAX_KEPT_KEY_BYTES: usize = MAX_PENDING_KEY_BYTES / 2;
 
 /// Identifies what a client's snapshot has: its sequence, and the rest of its `DelegationInfo`.
 pub(super) type SnapshotTag = (Sequence, u64);
@@ -70,7 +76,11 @@ struct SharedBlock {
 pub(crate) struct WatchCache {
     blocks: Arc<Mutex<BTreeMap<Height, SharedBlock>>>,
     pending_key_bytes: Arc<AtomicUsize>,
+    /// They stay while the backlog has a demand for their block.
+    kept_keys: Arc<Mutex<KeptKeys>>,
 }
+
+type KeptKeys = HashMap<(Height, WatchFilter), Arc<PendingKeys>>;
 
 impl WatchCache {
     /// For the viewers that read what an anonymous one does.
@@ -92,6 +102,33 @@ impl WatchCache {
         let evicted = (blocks.len() > SHARED_BLOCK_COUNT).then(|| blocks.pop_first());
         drop((blocks, evicted));
         encodings
+    }
+
+    pub fn measure_keys(&self) -> (u64, u64) {
+        (self.pending_key_bytes.load(Ordering::Relaxed) as u64, MAX_PENDING_KEY_BYTES as u64)
+    }
+
+    pub fn evict_keys(&self, first_height: Height) {
+        self.lock_kept_keys().retain(|&(height, _), _| height >= first_height);
+    }
+
+    fn lock_kept_keys(&self) -> MutexGuard<'_, KeptKeys> {
+        self.kept_keys.lock().expect("no holder of the lock panics")
+    }
+
+    fn get_keys(&self, effects: &BlockEffects, filter: &WatchFilter) -> Arc<PendingKeys> {
+        let id = (effects.get_state().get_height(), filter.clone());
+        if let Some(pending) = self.lock_kept_keys().get(&id) {
+            return pending.clone();
+        }
+        let (keys, total_bytes) = (effects.list_watch_keys(filter), self.pending_key_bytes.clone());
+        let byte_count =
+            total_bytes.fetch_add(keys.count_bytes(), Ordering::Relaxed) + keys.count_bytes();
+        let pending = Arc::new(PendingKeys { keys, total_bytes });
+        if pending.keys.count_keys() >= MIN_KEPT_KEY_COUNT && byte_count <= MAX_KEPT_KEY_BYTES {
+            return self.lock_kept_keys().entry(id).or_insert(pending).clone();
+        }
+        pending
     }
 }
 
@@ -144,14 +181,13 @@ impl WatchEncodings {
 
     pub fn get_first_part(
         &self,
-        cache: &WatchCache,
+        (cache, backlog): (&WatchCache, &WatchBacklog),
         effects: &BlockEffects,
         (filter, viewer): (&WatchFilter, Viewer<'_>),
     ) -> Result<&FirstPart, Error> {
-        let total_bytes = &cache.pending_key_bytes;
         if self.first_part.get().is_none()
             && matches!(filter, WatchFilter::Prefix(_))
-            && total_bytes.load(Ordering::Relaxed) > MAX_PENDING_KEY_BYTES
+            && cache.pending_key_bytes.load(Ordering::Relaxed) > MAX_PENDING_KEY_BYTES
         {
             let reason = "too many large blocks are being sent to watches".to_owned();
             return Err(Error::Overloaded {
@@ -159,21 +195,25 @@ impl WatchEncodings {
                 retry_after_ms: BLOCK_TIME.as_millis() as u32,
             });
         }
-        Ok(self.first_part.get_or_init(|| {
-            let keys = effects.list_watch_keys(filter);
-            let (block, next) = effects.to_watch_part(&keys, 0, viewer);
+        let (height, mut pin) = (effects.get_state().get_height(), None);
+        let part = self.first_part.get_or_init(|| {
+            // A delegation's block is small.
+            pin = matches!(filter, WatchFilter::Prefix(_)).then(|| backlog.pin_block(height));
+            let pending = cache.get_keys(effects, filter);
+            let (block, next) = effects.to_watch_part(&pending.keys, 0, viewer);
             let keeps_snapshot = next.is_none()
                 && block.keys.is_empty()
                 && block
                     .delegations
                     .iter()
                     .all(|info| effects.keeps_checkpoint(info.assignment.number));
-            let remainder = next.map(|position| {
-                total_bytes.fetch_add(keys.count_bytes(), Ordering::Relaxed);
-                (Arc::new(PendingKeys { keys, total_bytes: total_bytes.clone() }), position)
-            });
+            let remainder = next.map(|position| (pending, position));
             let encoding = self.encode_part(&WatchPart::Records { block, is_last: next.is_none() });
             FirstPart { encoding, keeps_snapshot, remainder }
-        }))
+        });
+        if let Some((pending, _)) = &part.remainder {
+            backlog.renew_demand(height, pending.keys.count_keys());
+        }
+        Ok(part)
     }
 }

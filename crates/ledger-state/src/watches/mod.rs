@@ -42,6 +42,10 @@ pub struct WatchKeys {
 }
 
 impl WatchKeys {
+    pub fn count_keys(&self) -> usize {
+        self.ends.len()
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.text.len() + size_of_val(&self.ends[..])
     }
