@@ -17,7 +17,8 @@ A message takes the path of an update: the same gate, window and queue, with one
 | Option | Result |
 |---|---|
 | Disconnect when the connection closes | A proxy that restarts closes all of them, and a failover closes those of the old primary. So a closed connection is silence, and only a release, a reset and a token's end are immediate. |
-| One timeout of 5 s | A player reports an unreachable executor within 4.5 s, but an owner's report also takes a block. So the timeout is 4.5 s while any client of the match is heard, and 6 s otherwise. That misses the design's 5 s for a match that is wholly silent. |
+| A timeout of 6 s while no client of the match is heard | It gave the reports of an unreachable executor time, and missed the design's 5 s. |
+| One timeout of 4.5 s, and nothing else | By its timers, an idle client that is cut in one direction reports 5.75 s after its last request, and an owner's report takes a block more. Reporting sooner would revoke sooner. So a client first reports the *stall*, within 2.75 s and without a write. That only restarts the silence of a match of which no player is heard. |
 | No timeout while the executor hears no client | The last player of an idle executor would stay connected. A connection that closes alone, with no other within 500 ms, therefore counts. |
 | A sequence for every change | Each reconnect of a program without handlers would be an update for all subscribers. A change without writes is a log entry and a field of the checkpoint, which may have no transaction. A module that neither exports the handler nor imports the view gets neither. |
 | Queue messages in the handle | A repetition after a reconnect breaks at most once, and stale chat is useless. So a message can pass transactions that wait in the handle. |

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use leasehold_protocol::limits::{BLOCK_TIME, ITEMS_PER_WRITE};
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
@@ -21,6 +22,8 @@ use crate::{CallKind, Credential, Error, HandleId, ReadOptions, Reply, RequestOp
 
 /// Small enough that handling one answer does not delay other handles' acknowledgements.
 const POLL_BATCH_LENGTH: usize = 512;
+/// Bounds the search for a query with the same token.
+const MAX_OPEN_STALL_REPORTS: usize = 64;
 const RESUME_SCHEDULE: Schedule =
     Schedule { initial: Duration::from_millis(200), max: Duration::from_millis(1600) };
 /// A placement's backoff is forgotten after this long without a refusal.
@@ -108,6 +111,26 @@ impl Batches {
             .push((Query::UnreachableDelegation(number), Purpose::PlayerReport(credential)));
     }
 
+    /// An owner's handles on one lease have the same token, and share a query.
+    pub fn queue_stall_report(&mut self, number: DelegationNumber, token: Bytes) {
+        let open_list = self.queries.iter_mut().rev().take(MAX_OPEN_STALL_REPORTS).find_map(
+            |query| match query {
+                (
+                    Query::StalledDelegations(numbers),
+                    Purpose::PlayerReport(Credential::Token(other)),
+                ) if *other == token && numbers.len() < POLL_BATCH_LENGTH => Some(numbers),
+                _ => None,
+            },
+        );
+        match open_list {
+            Some(numbers) => numbers.push(number),
+            None => self.queries.push((
+                Query::StalledDelegations(vec![number]),
+                Purpose::PlayerReport(Credential::Token(token)),
+            )),
+        }
+    }
+
     pub fn take_purpose(&mut self, id: RequestId) -> Option<Purpose> {
         self.purposes.remove(&id)
     }
@@ -185,6 +208,13 @@ impl Batches {
             let id = ledger.start_submission(environment, key, body, options);
             self.purposes.insert(id, Purpose::Delegate(now, requests));
         }
+    }
+
+    pub fn iterate_sent_delegates(&self) -> impl Iterator<Item = &DelegateRequest> {
+        self.purposes.values().flat_map(|purpose| match purpose {
+            Purpose::Delegate(_, requests) => &requests[..],
+            _ => &[],
+        })
     }
 
     /// See [`Core::expire_delegate`](crate::Core::expire_delegate).

@@ -72,6 +72,9 @@ impl Forwarder {
             Command::ReportUnreachable { lease, number } => {
                 (lease, Message::ReportUnreachable(number))
             }
+            Command::ReportStall { lease, ref numbers } => {
+                (lease, Message::ReportStall(numbers.clone()))
+            }
             Command::Submit { requester, principal, ref transaction } => {
                 let target = self.relays.get_target()?;
                 let result =
@@ -161,6 +164,9 @@ impl Forwarder {
             }
             Message::ReportUnreachable(number) => {
                 Some(Received::Command(Command::ReportUnreachable { lease, number }))
+            }
+            Message::ReportStall(numbers) => {
+                Some(Received::Command(Command::ReportStall { lease, numbers }))
             }
             Message::Response(response) if lease == NO_LEASE => {
                 self.return_response(response).map(Received::Response)

@@ -183,6 +183,10 @@ impl Leader {
             Command::ReportUnreachable { lease, number } => {
                 outputs.extend(self.builder.pass_on_reports([(lease, vec![number])]));
             }
+            Command::ReportStall { lease, numbers } => {
+                let response = LedgerResponse::ReportedStalled(numbers);
+                outputs.extend(self.builder.address_responses([(lease, response)]));
+            }
             Command::Detach { connection, lease } => self.builder.cancel_demand(lease, connection),
         }
     }

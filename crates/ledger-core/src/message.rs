@@ -72,6 +72,11 @@ pub enum Command {
         lease: LeaseId,
         number: DelegationNumber,
     },
+    /// The executor of `lease` does not serve a writer of each. It gets no response, and may be lost.
+    ReportStall {
+        lease: LeaseId,
+        numbers: Vec<DelegationNumber>,
+    },
     /// The connection no longer follows the lease.
     Detach {
         connection: ConnectionId,

@@ -21,6 +21,7 @@ pub(crate) enum Message {
     ReportUnreachable(DelegationNumber),
     Transfer { is_copy: bool, transfer: Transfer },
     Uploaded { is_copy: bool, answer: TransferAnswer },
+    ReportStall(Vec<DelegationNumber>),
 }
 
 impl Message {

@@ -49,6 +49,10 @@ impl State {
                 self.find_delegations(numbers, *with_keys)?
             }
             &Query::UnreachableDelegation(number) => self.find_delegations(&[number], false)?,
+            Query::StalledDelegations(numbers) => {
+                check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
+                Answer::Delegations(Vec::new())
+            }
             Query::DelegationByName { owner, name } => {
                 let origin = self.find_name(*owner, name).map(|entry| entry.origin);
                 let number = origin.map(|origin| self.find_latest_number(origin));

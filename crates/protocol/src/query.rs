@@ -80,6 +80,9 @@ pub enum Query {
     History(crate::HistoryQuery),
     /// `Recording`, from an archive.
     Recording(crate::RecordingQuery),
+    /// `Delegations` without an element. With a token as for `UnreachableDelegation`, this tells their
+    /// executor that a writer is alive but is not served. Only presence depends on that.
+    StalledDelegations(Vec<DelegationNumber>),
 }
 
 impl Query {
@@ -95,6 +98,7 @@ impl Query {
                 | Self::DelegationByKey(_)
                 | Self::ListDelegations { .. }
                 | Self::UnreachableDelegation(_)
+                | Self::StalledDelegations(_)
                 | Self::Recording(_)
         )
     }

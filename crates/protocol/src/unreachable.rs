@@ -20,6 +20,9 @@ use crate::{DelegationNumber, Height, LeaseId, PrincipalId};
 pub const UNREACHABLE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
 /// A report with a token costs no write, and a change of the leader loses it.
 pub const PLAYER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A writer sends [`crate::Query::StalledDelegations`] this often, until it can report its executor.
+/// So two of them precede the executor's timeout for presence, and an election may lose one.
+pub const STALL_REPORT_INTERVAL: Duration = Duration::from_millis(1500);
 /// An executor acts on a report for this long after its feed delivered it.
 pub const UNREACHABLE_REPORT_LIFETIME: Duration = Duration::from_secs(12);
 /// An idle writer pings within 1.5 s, so this allows for a delay of 2.5 s.

@@ -215,7 +215,7 @@ impl Lease {
         self.is_querying || now < (self.use_time + IDLE_TIMEOUT).max(self.avoided_until)
     }
 
-    pub(super) fn is_silent(&self, now: Time) -> bool {
+    pub fn is_silent(&self, now: Time) -> bool {
         now - self.service_time >= STALL_DELAY
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::{ExecutorRequest, Open};
 use leasehold_protocol::{
-    Assignment, Continuation, DelegationInfo, PLAYER_REPORT_INTERVAL, Query,
+    Assignment, Continuation, DelegationInfo, PLAYER_REPORT_INTERVAL, Query, STALL_REPORT_INTERVAL,
     UNREACHABLE_REPORT_INTERVAL,
 };
 
@@ -116,6 +116,7 @@ impl Handle {
         context.executors.await_promotions(&mut context.environment, lease_id);
         let lease = context.executors.use_lease(now, lease_id, height, member.0);
         let reachability = lease.get_reachability();
+        let is_stalled = condition == Some(Condition::Stalled) || lease.is_silent(now);
         if let Some(executor) = lease.get_executor().map(str::to_owned) {
             self.report_start(context, assignment, executor);
         }
@@ -137,6 +138,17 @@ impl Handle {
                 let token = context.environment.get_token(&self.credential, Some(lease_id), height);
                 context.batches.queue_player_report(assignment.number, Credential::Token(token));
             }
+        }
+        // The report above can take longer than the executor waits before it disconnects a slot.
+        if is_stalled
+            && reachability == Reachability::Undetermined
+            && self.options.revokes_automatically
+            && !is_closing
+            && now >= self.requests.stall_report_at
+        {
+            self.requests.stall_report_at = now + STALL_REPORT_INTERVAL;
+            let token = context.environment.get_token(&self.credential, Some(lease_id), height);
+            context.batches.queue_stall_report(assignment.number, token);
         }
         let is_suspect = condition.is_some_and(|condition| condition != Condition::Healthy);
         if is_suspect || reachability == Reachability::Ended || now >= self.requests.poll_at {

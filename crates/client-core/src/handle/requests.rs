@@ -74,6 +74,8 @@ pub(super) struct Requests {
     pub revoke: Request,
     /// The earliest time of the next report of an unreachable executor.
     pub report_at: Time,
+    /// The same for the report of a stall, which precedes that one.
+    pub stall_report_at: Time,
 }
 
 impl Requests {
@@ -95,6 +97,7 @@ impl Requests {
             resume_validity: None,
             revoke: Request::DUE,
             report_at: Time::ZERO,
+            stall_report_at: Time::ZERO,
         }
     }
 

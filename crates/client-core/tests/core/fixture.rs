@@ -72,6 +72,7 @@ pub struct Fixture {
     pub query_count: usize,
     pub submissions: VecDeque<Submission>,
     /// The watches that nodes have received, each with the time.
+    pub stall_reports: Vec<Vec<leasehold_protocol::DelegationNumber>>,
     pub watches: VecDeque<(Time, ConnectionId, RequestId)>,
     /// Encoded requests to the executor.
     executor_input: Vec<u8>,
@@ -150,6 +151,7 @@ impl Fixture {
             delays_next_checkpoint: false,
             query_count: 0,
             submissions: VecDeque::new(),
+            stall_reports: Vec::new(),
             watches: VecDeque::new(),
             executor_input: Vec::new(),
             executor: None,
@@ -442,6 +444,10 @@ impl Fixture {
             Query::UnreachableDelegation(number) => {
                 self.report_times.push(self.now);
                 Answer::Delegations(vec![self.delegations.get(&number.0).cloned()])
+            }
+            Query::StalledDelegations(numbers) => {
+                self.stall_reports.push(numbers);
+                Answer::Delegations(Vec::new())
             }
             Query::Leases(Some(leases)) => {
                 Answer::Leases(leases.into_iter().map(create_lease).collect())

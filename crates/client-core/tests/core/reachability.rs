@@ -178,6 +178,20 @@ fn reports_a_silent_executor_without_a_write_while_no_block_shows_a_renewal() {
 }
 
 #[test]
+fn reports_the_stall_of_its_idle_handles_in_one_query_within_three_seconds() {
+    for (delay_ms, is_one_way) in (0..1500).step_by(250).flat_map(|ms| [(ms, false), (ms, true)]) {
+        let (mut fixture, _) = open_handles(2, 0, false);
+        fixture.advance_time(Duration::from_millis(2000 + delay_ms));
+        assert!(fixture.stall_reports.is_empty());
+        (fixture.is_executor_silent, fixture.drops_requests) = (!is_one_way, is_one_way);
+        fixture.advance_time(Duration::from_secs(3));
+        let mut numbers = fixture.stall_reports.first().cloned().unwrap_or_default();
+        numbers.sort();
+        assert_eq!(numbers, [1, 2].map(DelegationNumber), "{delay_ms} {is_one_way}");
+    }
+}
+
+#[test]
 fn postpones_its_report_after_an_outage_of_its_own_link() {
     let (mut fixture, _) = open_handles(1, 0, false);
     fixture.is_executor_silent = true;

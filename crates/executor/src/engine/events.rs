@@ -110,6 +110,13 @@ impl Engine {
             LedgerResponse::ReportedUnreachable(numbers) => {
                 numbers.into_iter().for_each(|number| self.unreachable.add_report(number));
             }
+            LedgerResponse::ReportedStalled(numbers) => {
+                for number in numbers {
+                    if let Some(index) = self.delegations.find_index(number) {
+                        self.delegations[index].presence.stall_time = now;
+                    }
+                }
+            }
             LedgerResponse::RevokesPending(numbers) => self.prepare_hand_backs(&numbers),
             LedgerResponse::HandoverRequested(groups) => {
                 self.update_standby(now, |standby, _| {

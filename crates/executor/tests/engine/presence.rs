@@ -59,6 +59,47 @@ fn disconnects_a_silent_or_closed_connection_within_five_seconds() {
     }
 }
 
+/// The executor still hears the client of another match.
+fn start_wholly_silent_match() -> Lobby {
+    let mut lobby = start_players(|request| request);
+    let other = lobby.cluster.delegate("other");
+    lobby.open_client(create_open(other));
+    lobby.run_blocks(1);
+    (0..2).for_each(|client| lobby.clients[client].is_silent = true);
+    lobby
+}
+
+fn report_stall(lobby: &mut Lobby) {
+    let report = LedgerResponse::ReportedStalled(vec![lobby.assignment.number]);
+    let fixture = &mut lobby.cluster.executors[0];
+    fixture.engine.handle_ledger_response(0, report, fixture.now);
+}
+
+#[test]
+fn disconnects_a_wholly_silent_match_within_five_seconds_of_its_last_input_or_stall() {
+    for has_stall in [false, true] {
+        let mut lobby = start_wholly_silent_match();
+        if has_stall {
+            lobby.run_blocks(7);
+            report_stall(&mut lobby);
+        }
+        lobby.run_blocks(TIMEOUT_BLOCKS - 2);
+        assert_eq!(lobby.list_views(0, 0), [FIRST, BOTH]);
+        lobby.run_blocks(2);
+        assert_eq!(lobby.list_views(0, 0), [FIRST, BOTH, 0]);
+    }
+}
+
+#[test]
+fn ignores_a_stall_while_it_hears_a_player() {
+    let mut lobby = start_players(|request| request);
+    lobby.clients[1].is_silent = true;
+    lobby.run_blocks(7);
+    report_stall(&mut lobby);
+    lobby.run_blocks(TIMEOUT_BLOCKS - 7);
+    assert_eq!(lobby.list_views(0, 0), [FIRST, BOTH, FIRST]);
+}
+
 #[test]
 fn reports_nothing_for_a_quick_reconnect() {
     let mut lobby = start_players(|request| request);

@@ -251,7 +251,7 @@ impl Builder {
         self.address_responses(self.list_handovers(now, state, &revokes))
     }
 
-    fn address_responses(
+    pub fn address_responses(
         &self,
         responses: impl IntoIterator<Item = (LeaseId, LedgerResponse)>,
     ) -> Vec<Output> {

@@ -20,10 +20,12 @@ use bytes::Bytes;
 use identity::Identity;
 use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
+use leasehold_protocol::limits::MAX_BATCH_DELEGATIONS;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{
-    Answer, Body, Error, PrincipalId, Query, Receipt, SignedTransaction, Time, Token,
+    Answer, Body, DelegationNumber, Error, PrincipalId, Query, Receipt, SignedTransaction, Time,
+    Token,
 };
 pub use reads::ReadBatchId;
 use reads::{ReadResult, Reads};
@@ -175,6 +177,11 @@ impl Session {
                     && let Some(lease) = view.state.find_reported_lease(number, &token)
                 {
                     self.commands.push_back(Command::ReportUnreachable { lease, number });
+                }
+                if let Query::StalledDelegations(numbers) = &query
+                    && let Ok(Some(token)) = self.tokens.verify_token(token.as_ref(), &view.state)
+                {
+                    self.commands.extend(create_stall_report(view, numbers, &token));
                 }
                 let add = |()| {
                     self.reads.add_read(now, view, id, consistency, (query, token), byte_count)
@@ -335,6 +342,19 @@ fn repeat_check(view: &View, encoding: Bytes) -> Result<Receipt, Error> {
         let error = view.state.check_transaction(&transaction).err();
         error.unwrap_or(Error::NotLeader { leader: view.leader })
     })
+}
+
+/// A token reports the delegations of only one lease.
+fn create_stall_report(
+    view: &View,
+    numbers: &[DelegationNumber],
+    token: &Token,
+) -> Option<Command> {
+    let candidates = numbers.iter().take(MAX_BATCH_DELEGATIONS);
+    let (leases, numbers): (Vec<_>, _) = candidates
+        .filter_map(|&number| Some((view.state.find_reported_lease(number, token)?, number)))
+        .unzip();
+    Some(Command::ReportStall { lease: *leases.first()?, numbers })
 }
 
 /// Returns the body if it needs a validation. The clone shares the payload's memory.

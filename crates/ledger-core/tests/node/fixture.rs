@@ -318,6 +318,7 @@ impl Node {
             LedgerResponse::GrantParts { .. } => "grant_parts",
             LedgerResponse::WriteCredit(_) => "credit",
             LedgerResponse::ReportedUnreachable(_) => "reported_unreachable",
+            LedgerResponse::ReportedStalled(_) => "reported_stalled",
             LedgerResponse::PublicAddresses(_) => "public_addresses",
             LedgerResponse::BackupChunk { .. } | LedgerResponse::Operated { .. } => "operation",
             LedgerResponse::RevokesPending(_) => "revokes",

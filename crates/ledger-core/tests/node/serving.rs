@@ -416,5 +416,12 @@ fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
         node.send_request(EXECUTOR, LedgerRequest::Demand(Demand::default()));
         let report = LedgerResponse::ReportedUnreachable(vec![origin]);
         assert_eq!(node.take_responses(EXECUTOR).contains(&report), is_passed, "{token:?}");
+
+        node.send_request(BOB, LedgerRequest::Authenticate(token.sign(&key)));
+        let query = Query::StalledDelegations(vec![origin, DelegationNumber(99)]);
+        node.send_request(BOB, LedgerRequest::Query { id: 2, consistency, query });
+        assert_eq!(node.take_kinds(BOB), ["answer"]);
+        let report = LedgerResponse::ReportedStalled(vec![origin]);
+        assert_eq!(node.take_responses(EXECUTOR).contains(&report), is_passed, "{token:?}");
     }
 }

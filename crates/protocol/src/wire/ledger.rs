@@ -250,6 +250,8 @@ pub enum LedgerResponse {
     RevokesPending(Vec<crate::DelegationNumber>),
     /// For both executors of these groups: their primary is late with a revoked member's final checkpoint.
     HandoverRequested(Vec<(crate::GroupId, crate::GroupEpoch)>),
+    /// For an executor: those of a `Query::StalledDelegations`.
+    ReportedStalled(Vec<crate::DelegationNumber>),
 }
 
 /// Where a client with one URL reaches the other servers. Each address is a `host:port`, a URL, or a

@@ -72,6 +72,8 @@ pub struct PresenceHistory {
     handles: BTreeMap<Handle, HandleHistory>,
     /// The last report of each delegation that has reached an executor.
     report_times: BTreeMap<DelegationNumber, Time>,
+    /// The same for stalls, each of which shows that a writer was alive.
+    stall_times: BTreeMap<DelegationNumber, Time>,
 }
 
 /// Returns the delegations that `response` reports as unreachable. A withdrawn revoke restores its report.
@@ -99,6 +101,9 @@ impl PresenceHistory {
     /// `response` has reached an executor.
     pub fn record_reports(&mut self, response: &LedgerResponse, now: Time) {
         self.report_times.extend(list_reports(response).into_iter().map(|number| (number, now)));
+        if let LedgerResponse::ReportedStalled(numbers) = response {
+            self.stall_times.extend(numbers.iter().map(|&number| (number, now)));
+        }
     }
 
     /// Notes a cause that may begin and end between two samples.
@@ -201,7 +206,8 @@ impl PresenceHistory {
                 .is_none_or(|history| now - history.reset_time >= timeout)
                 .then_some(true);
         }
-        let audible_time = history.map(|history| history.audible_time);
+        let audible_time =
+            history.map(|history| history.audible_time).max(self.stall_times.get(&number).copied());
         let report_end =
             self.report_times.get(&number).map(|&time| time + UNREACHABLE_REPORT_LIFETIME);
         (now - audible_time.max(report_end).unwrap_or_default() >= timeout).then_some(false)

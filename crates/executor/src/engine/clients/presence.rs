@@ -3,7 +3,8 @@
 //! A release, a reset and the end of a token disconnect a slot at once. Anything else, a closed connection
 //! included, is silence, and may be this executor's own fault. So silence counts only while the
 //! executor applies transactions, hears some client, and has no report that it is unreachable.
-//! Unless it hears another player, it must also hear the ledger, through which reports arrive.
+//! Unless it hears another player, it must also hear the ledger, through which reports arrive,
+//! and a writer's report of a stall restarts the silence.
 
 use std::time::Duration;
 
@@ -17,8 +18,6 @@ use super::presence_monitor::{SCAN_PERIOD, SILENCE_TIMEOUT};
 use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::{DelegationIndex, Delegations};
 
-/// Added while no client of a delegation is heard, because an owner's report also takes a block.
-const OWNER_REPORT_DELAY: Duration = Duration::from_millis(1500);
 /// A connection without input for this long is silent.
 const MIN_SILENCE: Duration = Duration::from_secs(2);
 /// A longer time between two scans is a pause of this process, during which clients stop pinging.
@@ -151,19 +150,18 @@ impl Channels {
         (index, delegation): (DelegationIndex, &mut Delegation),
         &PresenceContext { now, height, is_reported, .. }: &PresenceContext<'_>,
     ) {
-        // Each has its slots, the start of their silence, and whether their connection has closed.
-        let mut silences = SmallVec::<[(u64, Time, bool); 8]>::new();
-        let (mut heard_slots, mut is_any_heard, mut is_player_heard) = (0, false, false);
+        // Each has its slots, and the start of their silence.
+        let mut silences = SmallVec::<[(u64, Time); 8]>::new();
+        let (mut heard_slots, mut is_player_heard) = (0, false);
         for &address in &delegation.channels {
             let heard_time = self.connections[address.connection].get_heard_time(now);
             let is_heard = now - heard_time < MIN_SILENCE;
-            is_any_heard |= is_heard;
             let channel = self.connections.get_channel(address);
             is_player_heard |= is_heard && channel.authorization.is_player();
             match channel.slot.map(|slot| delegation.get_slot_index(slot)) {
                 Some(slot) if is_heard => heard_slots |= 1 << slot,
                 Some(slot) if delegation.presence.is_connected(slot) => {
-                    silences.push((1 << slot, heard_time, false));
+                    silences.push((1 << slot, heard_time));
                 }
                 _ => {}
             }
@@ -172,10 +170,9 @@ impl Channels {
             self.connect_slot((index, delegation), slot);
         }
         let presence = &delegation.presence;
-        silences.extend(
-            presence.lost_channels.iter().map(|lost| (1 << lost.slot, lost.heard_time, true)),
-        );
-        silences.push((presence.state.undecided, Time::ZERO, false));
+        silences
+            .extend(presence.lost_channels.iter().map(|lost| (1 << lost.slot, lost.heard_time)));
+        silences.push((presence.state.undecided, Time::ZERO));
         // The open of a slot's next holder may wait for the ledger.
         let awaited_slots = (delegation.waiting_slots.keys())
             .filter(|&&slot| delegation.has_waiting_open(slot, height))
@@ -185,17 +182,16 @@ impl Channels {
         if is_excused {
             delegation.presence.restart_time = now + SCAN_PERIOD;
         }
-        let restart_time = delegation.presence.restart_time.max(self.presence.restart_time);
+        let stall_time = if is_player_heard { Time::ZERO } else { delegation.presence.stall_time };
+        let restart_time =
+            delegation.presence.restart_time.max(self.presence.restart_time).max(stall_time);
         let may_miss_report = !is_player_heard && self.presence.is_feed_interrupted(now);
         let (mut expired_slots, mut check_time) = (0, Time::MAX);
-        for (slots, heard_time, is_closed) in silences.into_iter().filter(|silence| silence.0 != 0)
-        {
+        for (slots, heard_time) in silences.into_iter().filter(|silence| silence.0 != 0) {
             let start = heard_time.max(restart_time);
             let timeout = start + SILENCE_TIMEOUT;
-            let end =
-                if is_any_heard || is_closed { timeout } else { timeout + OWNER_REPORT_DELAY };
             let is_expired =
-                now >= end && !may_miss_report && self.presence.was_reachable(start, end);
+                now >= timeout && !may_miss_report && self.presence.was_reachable(start, timeout);
             expired_slots |= if is_expired { slots & !awaited_slots } else { 0 };
             check_time = check_time.min(match now {
                 _ if is_expired && slots & awaited_slots == 0 => Time::MAX,

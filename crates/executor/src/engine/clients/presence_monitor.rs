@@ -10,7 +10,7 @@ use crate::engine::state::delegation::Delegation;
 use crate::engine::state::delegations::DelegationIndex;
 use crate::engine::state::presence::LostChannel;
 
-/// A player that has lost this executor reports that within 4.5 s of its last request.
+/// A writer that has lost this executor reports the stall within 2.75 s of its last request.
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// Some client must be heard this shortly before a timeout, or after it. An idle one pings as often.
 const MAX_PING_INTERVAL: Duration = Duration::from_millis(1500);

@@ -18,6 +18,8 @@ pub(in crate::engine) struct SlotPresence {
     pub lost_channels: Vec<LostChannel>,
     /// No earlier silence counts.
     pub restart_time: Time,
+    /// When the ledger last passed on that a writer is alive, but is not served.
+    pub stall_time: Time,
     /// That of its entry in the monitor's queue.
     pub check_time: Option<Time>,
 }
