@@ -126,6 +126,56 @@ test("a browser with createSocket probes the URL that its WebSockets fail on", a
   assert.equal(await attemptConnections("ws://second.localhost:1/", alternateProxies), 20);
 });
 
+/** Only WebSockets pass its gateway. Returns the URLs of those that were attempted. */
+function mockGateway(context, isReachable) {
+  const urls = [];
+  context.mock.method(globalThis, "fetch", async () => ({ status: 404 }));
+  globalThis.WebSocket = class {
+    constructor(url) {
+      urls.push((this.url = url));
+      queueMicrotask(() => (isReachable() ? this.onopen() : this.onclose()));
+    }
+    close = ignoreError;
+  };
+  return urls;
+}
+
+test("Firefox attempts each WebSocket under another spelling while probes fail", async (context) => {
+  let isReachable = false;
+  const urls = mockGateway(context, () => isReachable);
+  const descriptor = Object.getOwnPropertyDescriptor(globalThis, "navigator");
+  const value = { userAgent: "Gecko/20100101 Firefox/140.0" };
+  Object.defineProperty(globalThis, "navigator", { value, configurable: true });
+  context.after(() => {
+    delete globalThis.navigator;
+    if (descriptor) Object.defineProperty(globalThis, "navigator", descriptor);
+  });
+  const url = "ws://gateway.localhost:1/executors/a/v1/socket?key=1";
+  for (let count = 0; count < 257; count++) assert.equal(await attemptConnection(url), false);
+  assert.equal(new Set(urls).size, 256);
+  assert.deepEqual(new Set(urls.map(decodeURI)), new Set([url]));
+  for (let count = 0; count < 3; count++) await attemptConnection("ws://executor.localhost:1/");
+  assert.equal(decodeURI(urls.at(-1)), "ws://executor.localhost:1/v1/socket");
+  isReachable = true;
+  assert.equal(await attemptConnection(url), true);
+});
+
+test("another browser attempts one of its WebSockets every 20 s while probes fail", async (context) => {
+  let [timeMs, isReachable] = [performance.now(), false];
+  context.mock.method(performance, "now", () => timeMs);
+  const attemptedUrls = mockGateway(context, () => isReachable);
+  const urls = [2, 3, 4].map((port) => `ws://gateway.localhost:${port}/v1/socket`);
+  const attemptAll = async () => {
+    const results = [];
+    for (const url of urls) results.push(await attemptConnection(url));
+    return results;
+  };
+  for (let count = 0; count < 45; count++, timeMs += 1000) await attemptAll();
+  assert.equal(attemptedUrls.length, 2 * urls.length + 2);
+  [timeMs, isReachable] = [timeMs + 20_000, true];
+  assert.deepEqual(await attemptAll(), [true, true, true]);
+});
+
 test("a Node client starts with another address after repeated failures", async (context) => {
   const addresses = ["127.0.0.1", "127.0.0.2"].map((address) => ({ address, family: 4 }));
   context.mock.method(dns.promises, "lookup", async () => addresses);

@@ -1,6 +1,6 @@
 /** The WebSockets that the core asks for. */
 
-import { probeServer, recordFailure, recordSuccess } from "./reachability.js";
+import { chooseSocketUrl, recordFailure, recordSuccess } from "./reachability.js";
 
 const FRAME_HEADER_BYTES = 4;
 /** A peer that does not answer the close frame must not keep the process alive. */
@@ -20,18 +20,24 @@ export class Socket {
   #socket?: WebSocket & { terminate?: () => void };
   readonly #probe = new AbortController();
   readonly #url: string;
+  /** Its failure then delays no WebSocket to `#url`. */
+  #isRespelled = false;
 
   constructor(url: string, createSocket: SocketFactory | undefined, listener: SocketListener) {
     this.#url = url;
     const { signal } = this.#probe;
-    const openSocket = (): void => {
-      if (!signal.aborted) this.#attachSocket(createSocket?.(url) ?? new WebSocket(url), listener);
+    const openSocket = (socketUrl?: string): void => {
+      if (signal.aborted) return;
+      if (socketUrl === undefined) throw new Error("the connection failed");
+      this.#isRespelled = socketUrl !== url;
+      this.#attachSocket(createSocket?.(socketUrl) ?? new WebSocket(socketUrl), listener);
     };
-    const probe = probeServer(url, signal);
-    if (!probe) openSocket();
-    probe?.then(openSocket).catch(() => {
-      if (!signal.aborted) listener.handleDisconnect(`${url}: the connection failed`);
-    });
+    const choice = chooseSocketUrl(url, signal);
+    if (typeof choice !== "object") openSocket(choice);
+    else
+      choice.then(openSocket).catch(() => {
+        if (!signal.aborted) listener.handleDisconnect(`${url}: the connection failed`);
+      });
   }
 
   #attachSocket(socket: WebSocket, listener: SocketListener): void {
@@ -71,8 +77,8 @@ export class Socket {
     this.#probe.abort();
     if (!socket) return;
     // Only the runtime's own WebSocket can be a browser's. `createSocket` may have changed its URL.
-    if (!this.isOpen && "WebSocket" in globalThis && socket instanceof WebSocket)
-      recordFailure(this.#url, socket.url);
+    const isNative = "WebSocket" in globalThis && socket instanceof WebSocket;
+    if (isNative && !this.isOpen && !this.#isRespelled) recordFailure(this.#url, socket.url);
     socket.onopen = socket.onmessage = socket.onclose = null;
     // Node throws an error event that has no listener.
     socket.onerror = () => undefined;

@@ -130,13 +130,27 @@ fn create_router(server: Arc<Server>) -> Router {
     api.merge(dashboard::create_router())
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], specification)))
         .layer(map_request_with_state(server.clone(), chain_guard::check_request))
-        .fallback(refuse_path)
+        .fallback(serve_unknown_path)
         .method_not_allowed_fallback(refuse_method)
         .with_state(server)
 }
 
-async fn refuse_path(OriginalUri(uri): OriginalUri) -> ApiError {
-    Error::NotFound(format!("path {:?}", uri.path())).into()
+/// The TypeScript SDK escapes some letters of the socket's path, which the router does not decode.
+async fn serve_unknown_path(
+    server: server::Shared,
+    meter: Extension<input::InputMeter>,
+    OriginalUri(uri): OriginalUri,
+    request: axum::extract::Request,
+) -> error::ApiResult {
+    let path = percent_encoding::percent_decode_str(uri.path()).decode_utf8_lossy();
+    let is_socket = match path.strip_prefix("/archives/").and_then(|rest| rest.split_once('/')) {
+        Some((_, rest)) => rest == "v1/socket" && server.node.get_config().is_archive(),
+        None => path == "/v1/socket",
+    };
+    match is_socket {
+        true => socket::open_socket(server, meter, request).await,
+        false => Err(Error::NotFound(format!("path {:?}", uri.path())).into()),
+    }
 }
 
 async fn refuse_method(method: Method) -> ApiError {
