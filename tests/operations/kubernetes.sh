@@ -54,6 +54,7 @@ check_chart() {
     [[ $(grep -c 'horizontalpodautoscaler\|ingress' accepted) == 4 ]]
     expect_failure "minimum" helm template "${chart[@]}" --set executors.terminationGracePeriodSeconds=10
     expect_failure "not allowed" helm template "${chart[@]}" --set executors.settings.capacty=1
+    expect_failure "above the maximum" helm template "${chart[@]}" --set-json archives.settings.max_history_bytes=1e19
     expect_failure "the certificates are for" helm template other "${chart[@]:1}"
     # This warns of each pod that is outside the strictest standard.
     kubectl label --warnings-as-errors namespace leasehold pod-security.kubernetes.io/enforce=restricted

@@ -68,9 +68,13 @@ impl Archive {
             is_corrupt: false.into(),
             read_error_count: 0.into(),
         };
+        archive.read_error_count.store(archive.blocks.count_corrupt_runs(), Ordering::Relaxed);
         if archive.settings.directory.join(HISTORY_DIRECTORY).try_exists()? {
             match archive.open_history() {
-                Err(error) if is_corruption(&error) => archive.discard_history(&error)?,
+                Err(error) if is_corruption(&error) => {
+                    archive.read_error_count.fetch_add(1, Ordering::Relaxed);
+                    archive.discard_history(&error)?;
+                }
                 result => result?,
             }
         }
@@ -125,6 +129,7 @@ impl Archive {
         let history = History::open(&directory, chain_id, max_history_bytes).map_err(|error| {
             io::Error::new(error.kind(), format!("the history in {}: {error}", directory.display()))
         })?;
+        self.read_error_count.fetch_add(history.was_corrupt().into(), Ordering::Relaxed);
         *self.history.write().expect("no holder of the lock panics") = Some(history);
         Ok(())
     }

@@ -119,6 +119,10 @@ impl BlockStore {
         (heights, runs.iter().map(Run::count_bytes).sum())
     }
 
+    pub fn count_corrupt_runs(&self) -> u64 {
+        lock(&self.runs).iter().filter(|run| run.log.was_corrupt).count() as u64
+    }
+
     /// Ignores a block that it has.
     pub fn append_block(&self, block: &BlockRecord) -> io::Result<()> {
         let last_log = lock(&self.runs).back().map(|run| run.log.clone());

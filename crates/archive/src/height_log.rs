@@ -45,6 +45,8 @@ pub struct HeightLog {
     segments: Mutex<Segments>,
     /// The last segment.
     file: Mutex<File>,
+    /// `open` has removed a corrupt entry, and not only incomplete ones.
+    pub was_corrupt: bool,
 }
 
 pub struct Entry {
@@ -138,8 +140,9 @@ impl Segment {
         Ok((Entry { segment: self.clone(), file, parts }, end))
     }
 
-    /// Returns the height and the offset that follow the leading entries whose checksums match.
-    fn find_valid_end(self: &Arc<Self>) -> io::Result<(Height, u64)> {
+    /// Returns the height and the offset that follow the leading entries whose checksums match, and
+    /// the error of the next one.
+    fn find_valid_end(self: &Arc<Self>) -> io::Result<(Height, u64, io::Error)> {
         let (mut height, mut valid_end) = (self.first_height, 0);
         loop {
             let result = self.open_entry(height).map_err(|error| add_path(error, &self.path));
@@ -149,10 +152,22 @@ impl Segment {
             });
             match result {
                 Ok(end) => (height, valid_end) = (height + 1, end),
-                Err(error) if is_corruption(&error) => return Ok((height, valid_end)),
+                Err(error) if is_corruption(&error) => return Ok((height, valid_end, error)),
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Whether a crash explains the invalid entry at `offset`: the file ends within it, or with the
+    /// zeros that some file systems leave for unsynced writes.
+    fn is_incomplete(&self, (height, offset): (Height, u64), file_bytes: u64) -> io::Result<bool> {
+        if file_bytes < offset + HEADER_BYTES as u64 {
+            return Ok(true);
+        }
+        let (file, mut tail) = (File::open(&self.path)?, [0; HEADER_BYTES]);
+        file.read_exact_at(&mut tail, file_bytes - HEADER_BYTES as u64)?;
+        Ok(tail == [0; HEADER_BYTES]
+            || read_header(&file, offset, height).is_ok_and(|(_, end)| end > file_bytes))
     }
 }
 
@@ -181,8 +196,8 @@ impl HeightLog {
         Segment::new(directory, first_height).create_file().map(drop)
     }
 
-    /// Removes the entries that a crash has left incomplete. `max_bytes` is the caller's limit, to
-    /// which the size of the segments is fitted.
+    /// Ends the last segment before its first incomplete or corrupt entry, so that the caller appends
+    /// the rest again. `max_bytes` is the caller's limit, to which the size of the segments is fitted.
     pub fn open(directory: &Path, max_bytes: u64) -> io::Result<Self> {
         let mut list = VecDeque::new();
         for first_height in list_heights(directory, EXTENSION)? {
@@ -193,7 +208,12 @@ impl HeightLog {
         let Some((last, last_bytes)) = list.back_mut() else {
             return Err(create_corruption_error(format!("{} is empty", directory.display())));
         };
-        let (next_height, valid_end) = last.find_valid_end()?;
+        let (next_height, valid_end, error) = last.find_valid_end()?;
+        let was_corrupt = !last.is_incomplete((next_height, valid_end), *last_bytes)?;
+        if was_corrupt {
+            let byte_count = *last_bytes - valid_end;
+            tracing::error!(%error, byte_count, "removing the corrupt height {next_height} and all later ones");
+        }
         let file = File::options().append(true).open(&last.path)?;
         file.set_len(valid_end)?;
         file.sync_all()?;
@@ -204,6 +224,7 @@ impl HeightLog {
             segment_bytes: MAX_SEGMENT_BYTES.min(max_bytes / 8),
             segments: Mutex::new(Segments { list, next_height, byte_count }),
             file: Mutex::new(file),
+            was_corrupt,
         })
     }
 

@@ -68,6 +68,10 @@ impl History {
         Ok(history)
     }
 
+    pub fn was_corrupt(&self) -> bool {
+        self.log.0.was_corrupt
+    }
+
     pub fn get_oldest_height(&self) -> Height {
         Height(self.oldest_height.load(Ordering::SeqCst))
     }

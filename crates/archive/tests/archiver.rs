@@ -1,5 +1,6 @@
 //! Two archivers, each of which copies from the other: after a hole, a loss and corruption.
 
+use std::cell::OnceCell;
 use std::fs;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -233,6 +234,36 @@ fn a_corrupt_history_is_refused_and_then_copied_again() {
     nodes[0].release_states();
     nodes.iter().for_each(|node| node.send_blocks(&chain[30..]));
     assert_equal_histories(&nodes, 40, 0);
+}
+
+#[test]
+fn counts_a_corrupt_block_in_the_last_segment_but_not_an_incomplete_one() {
+    let chain = build_chain(30);
+    type Modification = fn(&mut Vec<u8>);
+    let cases: [(Modification, u64); 6] = [
+        (|_| {}, 0),
+        (|bytes| bytes.truncate(5000), 0),
+        (|bytes| bytes[5000..].fill(0), 0),
+        (|bytes| bytes[5000] ^= 1, 1),
+        (|bytes| bytes[0] ^= 1, 1),
+        (|bytes| *bytes.last_mut().unwrap() ^= 1, 1),
+    ];
+    for (index, (modify_segment, expected_count)) in cases.into_iter().enumerate() {
+        let settings = OnceCell::new();
+        let [node] = start_nodes::<1>(|initial| drop(settings.set(initial.clone())));
+        node.send_blocks(&chain);
+        node.wait_for_height(30);
+        let Node { inputs, thread, archive, directory } = node;
+        drop((inputs, archive));
+        thread.join().unwrap().unwrap();
+        let segments = fs::read_dir(directory.path().join("history/changes")).unwrap();
+        let path = segments.last().unwrap().unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        modify_segment(&mut bytes);
+        fs::write(path, bytes).unwrap();
+        let archive = Archive::open(settings.into_inner().unwrap()).unwrap();
+        assert_eq!(archive.get_read_error_count(), expected_count, "case {index}");
+    }
 }
 
 #[test]

@@ -87,6 +87,7 @@ pub struct LedgerConfig {
     pub snapshot_interval_bytes: Option<u64>,
     /// A connection from these networks counts against the client that `X-Forwarded-For` names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "leasehold_net::deserialize_trusted_proxies")]
     pub trusted_proxies: Vec<crate::IpNet>,
     pub tls: Option<TlsFiles>,
     /// Apply to the client listener and to the HTTP listener separately.

@@ -39,6 +39,7 @@ pub struct RelayConfig {
     pub max_connections_per_host: usize,
     /// A connection from these networks counts against the client that `X-Forwarded-For` names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "leasehold_net::deserialize_trusted_proxies")]
     pub trusted_proxies: Vec<crate::IpNet>,
     pub tls: Option<TlsFiles>,
 }

@@ -23,6 +23,7 @@ const PROFILE_FILE: &str = "proxy.toml";
 pub struct Proxy {
     url: String,
     /// The networks from which the proxies connect to the nodes.
+    #[serde(deserialize_with = "leasehold_net::deserialize_trusted_proxies")]
     trusted_proxies: Vec<IpNet>,
 }
 
@@ -169,12 +170,17 @@ fn render_nginx_config(hosts: &HostList, url: &Url) -> Result<String> {
         )?;
     }
     let (host, port) = url.address.rsplit_once(':').unwrap_or_default();
+    // nginx does not start with an IPv6 listener on a host without IPv6.
+    let listen = match hosts.network.listen.is_ipv6() || host.starts_with('[') {
+        true => format!("listen {port} ssl;\n    listen [::]:{port} ssl;"),
+        false => format!("listen {port} ssl;"),
+    };
     let values = [
         ("@UPSTREAMS@", upstreams.trim_end()),
         ("@LOCATIONS@", locations.trim_end()),
         ("@LEDGER_NAME@", LEDGER_DNS_NAME),
         ("@HOST@", host),
-        ("@PORT@", port),
+        ("@LISTEN@", &listen),
         ("@BASE@", base),
     ];
     Ok(values

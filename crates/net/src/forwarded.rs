@@ -3,7 +3,55 @@
 use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
+use serde::{Deserialize, Deserializer, de};
 use tungstenite::http::HeaderMap;
+
+/// Deserializes the key `trusted_proxies` of a configuration.
+pub fn deserialize_trusted_proxies<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<IpNet>, D::Error> {
+    let networks = Vec::<ProxyNetwork>::deserialize(deserializer)?;
+    Ok(networks.into_iter().map(|network| network.0).collect())
+}
+
+struct ProxyNetwork(IpNet);
+
+/// Only an error of a visitor gets the position of its element.
+impl<'de> Deserialize<'de> for ProxyNetwork {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct TextVisitor;
+
+        impl de::Visitor<'_> for TextVisitor {
+            type Value = ProxyNetwork;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str("an IP network")
+            }
+
+            fn visit_str<E: de::Error>(self, text: &str) -> Result<ProxyNetwork, E> {
+                ProxyNetwork::parse(text).map_err(E::custom)
+            }
+        }
+
+        deserializer.deserialize_str(TextVisitor)
+    }
+}
+
+impl ProxyNetwork {
+    fn parse(text: &str) -> Result<Self, String> {
+        match (text.parse::<IpNet>(), text.parse::<IpAddr>()) {
+            (Ok(network), _) if network.prefix_len() > 0 => Ok(Self(network)),
+            (Ok(_), _) => Err(format!(
+                "{text:?} would let every client forge its address: name only the proxies' networks"
+            )),
+            (_, Ok(address)) => Err(format!(
+                "the IP address {text:?} needs a prefix length, as in \"{}\"",
+                IpNet::from(address)
+            )),
+            _ => Err(format!("expected an IP network such as \"10.0.0.0/24\", found {text:?}")),
+        }
+    }
+}
 
 pub(crate) fn is_trusted(trusted_proxies: &[IpNet], address: IpAddr) -> bool {
     trusted_proxies.iter().any(|network| network.contains(&address.to_canonical()))

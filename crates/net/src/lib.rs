@@ -23,6 +23,7 @@ mod websocket_client;
 
 pub use codec::Codec;
 pub use connector::*;
+pub use forwarded::deserialize_trusted_proxies;
 pub use frame::*;
 pub use handshake::*;
 pub use identity::{IDENTITY_DOMAIN, LEDGER_DNS_NAME, NodeIdentity, check_certificate_name};

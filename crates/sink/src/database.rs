@@ -27,16 +27,16 @@ pub struct Database {
 impl Database {
     /// `password` applies unless `url` has one. No error quotes either.
     pub fn from_url(url: &str, password: Option<&str>) -> Result<Self> {
-        ensure!(
-            url.starts_with("postgres://") || url.starts_with("postgresql://"),
-            "expected the form postgres://USER@HOST:PORT/DATABASE"
-        );
+        let rest = (url.strip_prefix("postgres://").or(url.strip_prefix("postgresql://")))
+            .context("expected the form postgres://USER@HOST:PORT/DATABASE")?;
+        // As in libpq, the credentials end before any `/`. The library would end them at any `@`.
+        let end = rest.find(['@', '/']).filter(|&offset| rest[offset..].starts_with('@'));
+        let (credentials, rest) = rest.split_at(end.map_or(0, |offset| offset + 1));
+        let rest = rest.replace('@', "%40");
+        let (base, query) = rest.split_once('?').unwrap_or((&rest, ""));
         // The library knows neither `sslrootcert` nor the modes that verify.
-        let host_offset = url.find('@').unwrap_or(0);
-        let query_offset = url[host_offset..].find('?').map(|offset| host_offset + offset);
-        let (base, query) = url.split_at(query_offset.unwrap_or(url.len()));
         let (mut mode, mut roots_path, mut others) = (None, None, Vec::new());
-        for parameter in query.trim_start_matches('?').split('&') {
+        for parameter in query.split('&') {
             match parameter.split_once('=') {
                 Some(("sslmode", value)) => mode = Some(value),
                 Some(("sslrootcert", value)) => {
@@ -45,7 +45,8 @@ impl Database {
                 _ => others.push(parameter),
             }
         }
-        let mut config: Config = format!("{base}?{}", others.join("&")).parse()?;
+        let mut config: Config =
+            format!("postgres://{credentials}{base}?{}", others.join("&")).parse()?;
         ensure!(!config.get_hosts().is_empty(), "it names no host");
         if let Some(password) = password.filter(|_| config.get_password().is_none()) {
             config.password(password);
@@ -172,5 +173,14 @@ mod tests {
         let config = Database::from_url(url, Some("other")).unwrap().config;
         assert_eq!(config.get_password(), Some(&b"a?b"[..]));
         assert_eq!(config.get_application_name(), Some("shop"));
+    }
+
+    #[test]
+    fn takes_no_credentials_from_the_query() {
+        let url = "postgres://localhost/shop?sslmode=require&user=ann@example";
+        let config = Database::from_url(url, None).unwrap().config;
+        assert_eq!((config.get_user(), config.get_dbname()), (Some("ann@example"), Some("shop")));
+        assert_eq!(config.get_hosts(), [Host::Tcp("localhost".to_owned())]);
+        assert_eq!(config.get_ssl_mode(), SslMode::Require);
     }
 }

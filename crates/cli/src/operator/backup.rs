@@ -61,20 +61,31 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
     let connector = profile.create_connector()?;
     let connect_to_sources = async || {
         if arguments.height.is_none() {
-            return connect_to_nodes(&profile, &connector).await;
+            return Ok((connect_to_nodes(&profile, &connector).await?, 0));
         }
         let addresses = find_public_addresses(&profile, &connector).await?.archives;
         ensure!(!addresses.is_empty(), create_no_archive_error(&[]));
-        connect_to_addresses(&addresses, &profile, &connector).await
+        let archives = connect_to_addresses(&addresses, &profile, &connector).await?;
+        let missing_count = addresses.len() - archives.len();
+        anyhow::Ok((archives, missing_count))
     };
-    let mut nodes = connect_to_sources().await?;
+    // It counts the archives that have not said whether they have the height.
+    let (mut nodes, mut missing_count) = connect_to_sources().await?;
     let preference =
         [NodeRole::Replica, NodeRole::Follower, NodeRole::Leader, NodeRole::Recovering];
     nodes.sort_by_key(|ConnectedNode { status, .. }| {
         (status.leader.is_none(), preference.iter().position(|&role| role == status.role))
     });
     let mut names: Vec<_> = match arguments.source {
-        Some(name) => vec![name],
+        Some(name) => {
+            let names = Vec::from_iter(nodes.iter().map(|node| &node.status.name));
+            ensure!(
+                arguments.height.is_none() || names.contains(&&name),
+                "--height needs an archive, and {name:?} is not among those that answer: {names:?}"
+            );
+            missing_count = 0;
+            vec![name]
+        }
         None => nodes.iter().rev().map(|node| node.status.name.clone()).collect(),
     };
     loop {
@@ -104,13 +115,23 @@ pub async fn save_backup(arguments: BackupArguments) -> Result<()> {
             // have a corrupt state.
             Err(error) if !names.is_empty() && is_node_failure(&error) => {
                 print_line!("cannot back up from {name}: {error:#}");
+                missing_count += usize::from(arguments.height.is_some() && !is_gap(&error));
+            }
+            Err(error) if missing_count > 0 && is_gap(&error) => {
+                bail!(leasehold_protocol::Error::Unavailable(format!(
+                    "{name} lacks this height, but an archive that may have it does not answer or has failed"
+                )));
             }
             Err(error) => return Err(error),
         }
         backup = PendingBackup::create(&arguments.file)?;
         // The other connections have been idle, and may have been closed.
-        nodes = connect_to_sources().await?;
+        (nodes, _) = connect_to_sources().await?;
     }
+}
+
+fn is_gap(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(leasehold_protocol::Error::Gap { .. }))
 }
 
 /// Every node would refuse the same profile, or fill the same disk.

@@ -125,6 +125,12 @@ fn gives_each_executor_process_a_route_of_the_proxy() -> anyhow::Result<()> {
         assert_eq!(instance.and_then(|instance| instance.public_address).as_deref(), expected);
     }
 
+    assert!(nginx.contains("listen 443 ssl;") && !nginx.contains("[::]"), "{nginx}");
+    let ipv6_directory = write_host_list(&format!("{hosts}[network]\nlisten = \"::\"\n"));
+    run_leasehold(ipv6_directory.path(), "init").unwrap();
+    let nginx = fs::read_to_string(ipv6_directory.path().join("deployment/proxy/leasehold.conf"))?;
+    assert!(nginx.contains("listen 443 ssl;\n    listen [::]:443 ssl;"), "{nginx}");
+
     let text = fs::read_to_string(&profile_path)?;
     for (text, expected) in [
         (format!("{text}relays = ['a:1']"), "`url` replaces"),
@@ -143,6 +149,7 @@ fn gives_each_executor_process_a_route_of_the_proxy() -> anyhow::Result<()> {
         ("https://game", "http://game", "key `proxy.url`: expected an https URL"),
         ("example/a", "example/a;b", "key `proxy.url`: each segment"),
         ("\"10.0.0.0/8\"", "", "key `proxy.trusted_proxies`"),
+        ("10.0.0.0/8", "10.0.0.5", "needs a prefix length, as in \"10.0.0.5/32\""),
     ] {
         let directory = write_host_list(&hosts.replace(original, replacement));
         assert_failure(directory.path(), "init", expected);

@@ -351,6 +351,30 @@ fn history_beyond_the_byte_limit_is_an_explicit_gap() {
 }
 
 #[test]
+fn a_backup_names_no_gap_while_an_archive_that_may_have_its_height_is_down() {
+    run_system(add_archives, async |system| {
+        // It keeps a few seconds of blocks.
+        let block_retention = Some(Duration::from_secs(2));
+        reconfigure_node(system, ARCHIVES[0], |config| config.block_retention = block_retention)?;
+        let height = system.client.get_height().await?;
+        let mut attempts = 0..;
+        wait_until("the first archive has dropped the height", async || {
+            let attempt = attempts.next().unwrap();
+            let line = format!("backup attempt-{attempt} --height {height} --from archive-1");
+            Ok(run_command(system, "admin", &line)?.contains("no longer retained").then_some(()))
+        })
+        .await?;
+        let save_backup =
+            |name| run_command(system, "admin", &format!("backup {name} --height {height}"));
+        assert!(save_backup("saved")?.contains("saved height"));
+        system.kill_node(ARCHIVES[1])?;
+        let output = save_backup("refused")?;
+        assert!(output.contains("an archive that may have it does not answer"), "{output}");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_backup_as_of_a_past_height_has_its_hash_and_restores() {
     run_system(add_archives, async |system| {
         // It takes a snapshot every 13 blocks.
@@ -378,6 +402,7 @@ fn a_backup_as_of_a_past_height_has_its_hash_and_restores() {
         for (principal, line, expected) in [
             ("client", "backup refused --height 1", "not an administrator"),
             ("admin", "backup refused --height 99999", "beyond the chain's last height"),
+            ("admin", "backup refused --height 1 --from ledger-1", "--height needs an archive"),
         ] {
             let output = run_command(system, principal, line)?;
             assert!(output.contains(expected), "{output}");

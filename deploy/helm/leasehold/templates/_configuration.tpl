@@ -8,6 +8,9 @@ tls.certificate = "/etc/leasehold/keys/tls.pem"
 tls.key = "/etc/leasehold/keys/tls.key"
 {{- range $key, $value := (last .).settings }}
 {{- /* YAML's integers arrive as floating-point numbers. */}}
+{{- if and (kindIs "float64" $value) (ge $value 9223372036854775808.0) }}
+{{- fail (printf "the setting %s is %v, which is above the maximum of 2^63 - 1" $key $value) }}
+{{- end }}
 {{ $key }} = {{ kindIs "float64" $value | ternary (int64 $value) $value | toJson }}
 {{- end }}
 {{- end }}
