@@ -170,6 +170,15 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has fewer changes or blocks than its retention asks for."
 
+      # Corruption at the start gives a new series its first value.
+      - alert: LeaseholdArchiveUnreadable
+        expr: >-
+          increase(leasehold_archive_read_errors_total[1h]) > 0
+          or (leasehold_archive_read_errors_total > 0 unless leasehold_archive_read_errors_total offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has found corrupt data, or cannot read its disk."
+
       - alert: LeaseholdRecordingsIncomplete
         expr: >-
           leasehold_archive_recordings_with_holes > min_over_time(leasehold_archive_recordings_with_holes[1h])

@@ -183,6 +183,20 @@ tests:
           - { labels: '{alertname="LeaseholdHistoryUnavailable"}', value: 1 }
           - { labels: '{alertname="LeaseholdHistoryShortened"}', value: 1 }
 
+  # Archive a starts with a corrupt block, a read of b fails at 70m, and c is healthy.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_archive_read_errors_total{instance="a"}', values: 1x80 }
+      - { series: 'leasehold_archive_read_errors_total{instance="b"}', values: 0x69 1x10 }
+      - { series: 'leasehold_archive_read_errors_total{instance="c"}', values: 0x80 }
+    promql_expr_test:
+      - expr: 'count by (instance) (ALERTS{alertname="LeaseholdArchiveUnreadable", alertstate="firing"})'
+        eval_time: 2m
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+      - expr: 'count by (instance) (ALERTS{alertname="LeaseholdArchiveUnreadable", alertstate="firing"})'
+        eval_time: 75m
+        exp_samples: [{ labels: '{instance="b"}', value: 1 }]
+
   # From 10m on, archive a has a second hole, b evicts, and executor c is cut off and drops entries.
   - interval: 5s
     input_series:

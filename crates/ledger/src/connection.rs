@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
-use leasehold_metrics::watch_permits;
+use leasehold_metrics::{watch_permits, watch_resource};
 use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, HANDSHAKE_TIMEOUT, Listener, Stream};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
@@ -55,8 +55,13 @@ pub(crate) struct AnonymousLimits {
 
 impl AnonymousLimits {
     pub fn new(thread_count: usize) -> Self {
+        let incomplete_frames = FrameBudget::new(MAX_INCOMPLETE_FRAME_BYTES);
+        let (budget, limit) = (incomplete_frames.clone(), MAX_INCOMPLETE_FRAME_BYTES as u64);
+        watch_resource("incomplete_frame_bytes", move || {
+            (limit - budget.count_available_bytes() as u64, limit)
+        });
         Self {
-            incomplete_frames: FrameBudget::new(MAX_INCOMPLETE_FRAME_BYTES),
+            incomplete_frames,
             unsent_bytes: watch_permits("unsent_answer_bytes", MAX_UNSENT_BYTES),
             unsent_watch_bytes: watch_permits("unsent_watch_bytes", MAX_UNSENT_BYTES),
             store_turns: Semaphore::new(2 * thread_count),

@@ -33,6 +33,10 @@ impl FrameBudget {
         Self { increments: create_half(), remainders: create_half() }
     }
 
+    pub fn count_available_bytes(&self) -> usize {
+        self.increments.available_permits() + self.remainders.available_permits()
+    }
+
     /// Returns a permit for more of a frame whose buffer is full. Cancel-safe.
     async fn acquire_bytes(&self, buffer_bytes: usize, frame_bytes: usize) -> OwnedSemaphorePermit {
         let missing_bytes = (frame_bytes - buffer_bytes) as u32;

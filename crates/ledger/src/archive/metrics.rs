@@ -99,7 +99,7 @@ impl Collector for ArchiveMetrics {
         let totals = [
             (
                 "leasehold_archive_read_errors",
-                "Requests that failed to read the disk",
+                "Requests that failed to read the disk, and corrupt logs at the start",
                 self.0.get_read_error_count() + counters.read_error_count.load(Ordering::Relaxed),
             ),
             (

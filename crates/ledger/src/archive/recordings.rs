@@ -105,7 +105,10 @@ impl RecordingsHandle {
             blocks,
             copy_key_prefix: std::array::from_fn(|index| key.get_public_key().0[index]),
             peers: Mutex::new(create_clients(config, chain_id)?),
-            unstored_bytes: Arc::new(Semaphore::new(MAX_UNSTORED_BYTES)),
+            unstored_bytes: leasehold_metrics::watch_permits(
+                "unstored_recording_bytes",
+                MAX_UNSTORED_BYTES,
+            ),
             freshness: Default::default(),
         })
     }

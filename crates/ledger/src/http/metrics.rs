@@ -129,6 +129,10 @@ pub(super) async fn get_metrics(State(server): Shared) -> Response {
     if let Some(state) = server.node.get_state() {
         gauges.register_collector(Box::new(QuotaGauges(state.get_quota_report())));
         usages.extend(leasehold_ledger_state::list_fixed_limits(&state));
+        let max_unmerged_bytes = state.get_copy_quotas().get_max_unmerged_bytes();
+        usages.push(("unmerged_bytes", state.count_unmerged_bytes(), max_unmerged_bytes));
+        let (key_bytes, max_key_bytes) = server.node.get_view().measure_watch_keys();
+        usages.push(("watch_key_bytes", key_bytes, max_key_bytes));
     }
     let registry = server.node.get_registry().lock().expect("no holder of the lock panics");
     leasehold_metrics::encode_metrics(&[&registry, &gauges], &usages)
