@@ -3,7 +3,9 @@
 What is known to be wrong, weak or untested. Delete an item with its fix. The manual has the [known issues](../docs/known-issues.md).
 
 ## Defects and limits
-- [Presence](presence.md) takes 6 s instead of 5 s in a match that is wholly silent. A slot stays connected while any player keeps reporting the delegation as unreachable, and after all of an executor's connections have closed together, until it hears a client.
+- A slot stays [connected](presence.md) while any player keeps reporting the delegation as unreachable or stalled, and after all of an executor's connections have closed together, until it hears a client.
+- Behind a gateway that forwards only upgrades, Chromium and Safari take up to 20 s to reconnect after an outage ([bug 83](bugs/bug-83-browser-throttles.md)).
+- A client that is killed, or a page that is closed, does not abandon the match of a cancelled `delegate` ([bug 373](bugs/bug-373-closed-client-keeps-fee.md)).
 - Within its token's rates, a player's messages can fill the link of another player, whose updates wait behind them.
 
 - While a path to the ledger has a round trip above 3 s, its executor keeps its lease but stays behind its self-fence, and it cannot replace a connection or register ([delays](path-delays.md#what-remains)).
@@ -45,14 +47,13 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Archives
 
-- A corrupt block in the last segment ends the history there, and is not logged as corruption.
-- `backup --height` says "no longer retained" while the archive with that height is down, and `--from` a voter says that it does not answer. A sink's URL without a user and with `@` in its query is misparsed.
 - `marketplace` has run only with 3,000 matches, and `scripts/compare-feed` only on a busy machine with 500,000 changes.
-- The sink starts an interrupted first load again. It has no metrics, no client certificates and no TLS 1.2.
+- The sink starts an interrupted first load again. It has no client certificates and no TLS 1.2.
 - `bench` does not compare a locked record's settled value with a checkpoint. The simulator and the economy's totals do.
 - `--faults` cannot name an archive, so a distributed run excludes no feed lag.
 - Only the leader sends its log. One that has lost its disk sends a snapshot to an archive that is behind, although other voters have the entries. If no other archive has those blocks, that is a `gap`.
 - An archive with a hole replaces its whole history, and so does one that finds a corrupt block when it expires. Without a peer, the old files stay in `history.replaced`, which nothing reads.
+- An only archive whose last segment is corrupt at its start replaces its history, unless its own log still has those blocks.
 - Only reads find corruption in the history and the blocks. Nothing scrubs them.
 - With 33 retained changes for each key, a consumer without a height gets 49,000 records a second, and so misses the sink's 100,000.
 - Blocks are not copied, so an archive that lost its disk has backups only from then on.
@@ -61,7 +62,6 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 ## Recordings
 
 - An executor without a standby that dies while its uploads are behind leaves a hole. An only archive that loses its disk continues each live match at its next periodic state.
-- A slot's new holder that sends its own queries can get the changes to its records from the reset on, and after a hole the next stored state (bug 356).
 - `backup` omits recordings, HTTP does not serve them, and an owner cannot delete one.
 - The simulator runs no archive. No test has more than 400 recorded matches, or an archive's full disk. The cost of the executor's sockets is not measured.
 
@@ -76,11 +76,8 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Leads
 
-- Bug 375: wasmtime allocates its signal stack at the first call, and panics if that fails. `Engine::tls_eager_initialize` at the executor's start should prevent it. Two cases showed it under a limit of 340 MiB, once the binary had grown to 72 MB.
-- `trusted_proxies` calls `"10.0.0.5"` an invalid address instead of asking for a prefix length, and accepts `0.0.0.0/0`. The generated nginx configuration listens on IPv4 only. The chart renders `max_history_bytes: 1e19` as a negative number.
-- Bug 350's fix in C# has no test. The forwarding of listings (bug 354) is untested over TLS and at its limits.
-- HTTP watches that are over two blocks behind each encode their own event, so 400 unread ones can exhaust the budget of events. `watches_that_are_not_read_cost_no_other_client_a_response` failed that way once, at a load average of 130.
-- A modified client can name an old position and get up to 16 kB of updates from before its slot's reset. Of several renewals during one outage, only the first and the last token are kept.
+- The forwarding of listings (bug 354) is untested over TLS and at its limits.
+- Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
 - Simulator seeds that are not traced: 36000634 (bug 374), and 36000053 (P5) and 36000989 (P6), which fail on `b093a7d0` and pass on `94f57521`. The cause of bug 61's 17.7 s with `--phase 0.7` is not traced either: the executor decides on its revoke about 9 s after the cut.
