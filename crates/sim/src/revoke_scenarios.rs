@@ -27,6 +27,8 @@ pub enum LedgerFault {
     SlowSyncs(Duration),
     /// All voters restart after each block.
     Outages,
+    /// Both `SlowSyncs` and `Outages`.
+    SlowOutages(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub enum PrimaryFault {
     SlowLink,
     CutFromLedger,
     Kill,
+    /// This long after the revoke or the cut.
+    LateKill(Duration),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,13 +63,13 @@ fn find_assignment(checker: &Checker, number: DelegationNumber) -> Option<Assign
 }
 
 /// Returns the run's counters. Panics if a promise is broken.
-pub fn run_revoke_scenario(seed: u64, scenario: RevokeScenario) -> Counters {
+pub fn run_revoke_scenario(seed: u64, mut scenario: RevokeScenario) -> Counters {
     let mut run = Run::start(Context::new(seed, false, Cluster::create_plain), &[]);
     run.run_for(START_DURATION);
     // The owners now keep their matches alive.
     run.world.context.phase = Phase::Recovery;
     run.run_for(Duration::from_secs(2));
-    if let LedgerFault::SlowSyncs(max_sync) = scenario.ledger {
+    if let LedgerFault::SlowSyncs(max_sync) | LedgerFault::SlowOutages(max_sync) = scenario.ledger {
         let max_us = max_sync.as_micros() as u64;
         run.world.context.disk_latencies.fill(max_us * 9 / 10..max_us);
         let delay = run.world.context.draw_duration(0..max_us);
@@ -80,7 +84,7 @@ pub fn run_revoke_scenario(seed: u64, scenario: RevokeScenario) -> Counters {
     let primary = executors.clone().max_by_key(count_protected).expect("there are executors");
     let (mut cut_pairs, mut slow_links) = (Vec::new(), None);
     match scenario.primary {
-        PrimaryFault::None => {}
+        PrimaryFault::None | PrimaryFault::LateKill(_) => {}
         PrimaryFault::SlowLink => {
             let context = &mut run.world.context;
             slow_links = Some(context.limit_bandwidth(primary, VOTERS, SLOW_BYTES_PER_S));
@@ -117,6 +121,16 @@ pub fn run_revoke_scenario(seed: u64, scenario: RevokeScenario) -> Counters {
     let initial =
         Vec::from_iter(locked.iter().map(|&number| find_assignment(&context.checker, number)));
     loop {
+        let mut timeout = MAX_LOCKED_TIME;
+        if let PrimaryFault::LateKill(delay) = scenario.primary {
+            match delay.saturating_sub(run.available_time - start_time) {
+                Duration::ZERO => {
+                    run.world.stop_process(primary);
+                    scenario.primary = PrimaryFault::Kill;
+                }
+                remaining => timeout = remaining,
+            }
+        }
         if matches!(scenario.primary, PrimaryFault::CutFromLedger | PrimaryFault::Kill) {
             run.world.context.checker.record_executor_fault(primary);
         }
@@ -124,7 +138,7 @@ pub fn run_revoke_scenario(seed: u64, scenario: RevokeScenario) -> Counters {
             break;
         }
         let height = run.world.context.checker.get_height();
-        run.run_until(MAX_LOCKED_TIME, |context| context.checker.get_height() > height);
+        run.run_until(timeout, |context| context.checker.get_height() > height);
         let (checker, locked_time) = (&run.world.context.checker, run.available_time - start_time);
         assert!(locked_time <= MAX_LOCKED_TIME, "P4: {locked:?} are locked for {locked_time:?}");
         locked = locked.into_iter().filter_map(|number| find_current(checker, number)).collect();
@@ -134,7 +148,9 @@ pub fn run_revoke_scenario(seed: u64, scenario: RevokeScenario) -> Counters {
             true => checker.iterate_unreachable().any(|other| other == number),
             false => scenario.primary == PrimaryFault::None,
         });
-        if let LedgerFault::Outages = scenario.ledger {
+        if matches!(scenario.ledger, LedgerFault::Outages | LedgerFault::SlowOutages(_))
+            && checker.get_height() > height
+        {
             restart_voters(&mut run);
         }
     }

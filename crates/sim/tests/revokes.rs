@@ -64,3 +64,44 @@ fn ends_revokes_while_all_voters_restart_after_each_block() {
         check_scenarios(&[LedgerFault::Outages], primary, is_automatic, counter);
     }
 }
+
+/// Panics with the first failure of `promise`. About one run in six has one.
+fn find_open_failure(scenario: RevokeScenario, promise: &str) {
+    for seed in 0..60 {
+        if let Err(payload) = std::panic::catch_unwind(|| run_revoke_scenario(seed, scenario))
+            && let Some(message) = payload.downcast_ref::<String>()
+        {
+            assert!(!message.starts_with(promise), "bug 61, in seed {seed}: {message}");
+        }
+    }
+}
+
+/// An expected failure. A checkpoint that has missed its seal delays the final one by two blocks.
+#[test]
+#[should_panic(expected = "bug 61")]
+fn returns_a_revoked_match_whose_primary_fails_amid_blocks_of_4400_ms() {
+    let ledger = LedgerFault::SlowSyncs(Duration::from_millis(4400));
+    let primary = PrimaryFault::LateKill(Duration::from_millis(4500));
+    find_open_failure(RevokeScenario { ledger, primary, is_automatic: false }, "P6");
+}
+
+/// An expected failure. Each leader seals one block, so the standby is asked late.
+#[test]
+#[should_panic(expected = "bug 61")]
+fn ends_a_revoke_in_time_while_voters_with_slow_disks_restart_after_each_block() {
+    let ledger = LedgerFault::SlowOutages(Duration::from_millis(450));
+    let primary = PrimaryFault::SlowLink;
+    find_open_failure(RevokeScenario { ledger, primary, is_automatic: false }, "P4");
+}
+
+/// An expected failure. P4 leaves no time for a promotion, and the primary recovers the match.
+#[test]
+#[should_panic(expected = "bug 61")]
+fn gives_an_automatic_revoke_its_ttl_while_blocks_are_slow() {
+    let ledger = LedgerFault::SlowSyncs(Duration::from_secs(4));
+    let scenario = RevokeScenario { ledger, primary: PrimaryFault::SlowLink, is_automatic: true };
+    for seed in 0..20 {
+        let counters = run_revoke_scenario(seed, scenario);
+        assert_eq!(counters.get("delegation.reverted_on_request"), None, "bug 61, in seed {seed}");
+    }
+}

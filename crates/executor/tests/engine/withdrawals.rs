@@ -235,6 +235,22 @@ fn returns_the_records_within_15_s_although_held_back_input_arrives() {
     }
 }
 
+/// An expected failure. The promoted standby counts the writers' silence from its promotion.
+#[test]
+#[should_panic(expected = "bug 61")]
+fn returns_the_records_within_15_s_although_a_failover_interrupts_the_silence() {
+    let (mut cluster, assignment, _) = report_protected_match(10);
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(2);
+    let report = UnreachableReport::Delegations(vec![assignment.number]);
+    cluster.submit(Body::ReportUnreachable(report));
+    cluster.run_blocks(MAX_LOCKED_BLOCKS - 13);
+    let is_locked = cluster.executors[STANDBY].state.is_active(assignment.number);
+    cluster.run_blocks(10);
+    assert!(!cluster.executors[STANDBY].state.is_active(assignment.number));
+    assert!(!is_locked, "bug 61");
+}
+
 #[test]
 fn cancels_a_move_once_a_returning_writer_has_answered_an_echo() {
     let (mut cluster, assignment, writer) = report_protected_match(10);

@@ -531,6 +531,14 @@ fn extends_the_revoke_of_a_delegation_with_a_standby_as_far_as_15_s_allow() {
     }
 }
 
+/// An expected failure. The extension begins while blocks are prompt.
+#[test]
+#[should_panic(expected = "bug 61")]
+fn ends_an_extended_revoke_within_15_s_although_blocks_slow_down() {
+    let [_, delay] = measure_slow_revoke(&[&[0; 22][..], &[4000; 2]].concat(), true);
+    assert!(delay <= MAX_LOCKED_TIME, "bug 61: {delay:?}");
+}
+
 /// The only executor is silent, so no other takes the delegation.
 #[test]
 fn ends_a_reservation_within_15_s_with_blocks_of_up_to_4500_ms() {
