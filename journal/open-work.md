@@ -8,6 +8,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 - A client that is killed, or a page that is closed, does not abandon the match of a cancelled `delegate` ([bug 373](bugs/bug-373-closed-client-keeps-fee.md)).
 - Within its token's rates, a player's messages can fill the link of another player, whose updates wait behind them.
 
+- An executor counts a ledger outage as a slow block. After an election just before it, it reverts a match without writers early, and recovers it ([revokes](revoke-budget.md#what-remains)).
 - While a path to the ledger has a round trip above 3 s, its executor keeps its lease but stays behind its self-fence, and it cannot replace a connection or register ([delays](path-delays.md#what-remains)).
 - A writer that is cut from the primary while another writer of its group is not waits for a move of 4.6 s.
 - On an uplink of 80 kbit/s that clients share, each recovered match's snapshot delays the renewals by 3 s, which can cost the new lease too ([bug 245](bugs/bug-245-slowdown-with-deep-queue.md#the-cases-later-failures)).
@@ -80,7 +81,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
-- Simulator seeds that are not traced: 36000634 (bug 374), and 36000053 (P5) and 36000989 (P6), which fail on `b093a7d0` and pass on `94f57521`. The cause of bug 61's 17.7 s with `--phase 0.7` is not traced either: the executor decides on its revoke about 9 s after the cut.
+- Simulator seeds that are not traced: 36000053 (P5) and 36000989 (P6), which fail on `b093a7d0` and pass on `94f57521`.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
@@ -92,7 +93,7 @@ Read or seen once, without a case.
 - `restore --trust` of the only administrator may revive a long-replaced key if its successor was withdrawn during the outage (bug 243).
 - A `manage install` that is refused for space has already replaced the binary. `manage kill` skips an empty `last-principals.toml` silently.
 - On `dd2522a3`, simulator seed 1115440 returns records after 15.03 s (P4). The report of the lost executor came late, and why was not traced. No later sweep of client cuts has shown it.
-- `--faults slow_blocks` and `repeated_outages` of the simulator fail about 1 seed in 100 beside the other faults: by bug 61, by gaps beyond 4.5 s, and by reassignments that count blocks. The checker does not tell these from new bugs.
+- `--faults slow_blocks` and `repeated_outages` of the simulator can fail by bug 61 and by gaps beyond 4.5 s, mostly when they are combined. The checker does not tell these from new bugs.
 - A voter died of SIGSEGV in seed 9041 of `consensus-faults`, during the fault that overwrites its memory.
 - With a queue of 10 ms and standbys, `scripts/check-congestion` reverts nothing, but its latency recovers too late.
 
@@ -117,7 +118,7 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
-- Bug 374 and the `--phase 0.7` of bug 61's case have no expected-failure test. The simulator's excuse for slow blocks does not require `FINAL_UPLOAD_TIME`.
+- The simulator's excuse for slow blocks does not require `FINAL_UPLOAD_TIME`.
 - The warm backup of the benchmark `day` reads only its first 3 GiB again. `leasehold-large-state` tolerates a stall of 300 s.
 - Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB.
 

@@ -50,10 +50,44 @@ The first version scheduled the final checkpoint together with an automatic revo
 
 `crates/sim/tests/revokes.rs` combines these faults, and counts from the call or the cut. The first two blocks after a sudden slowdown of the disks take two syncs each.
 
+## The standby's own time
+
+Bugs [371](bugs/bug-371-standby-gets-no-time.md) and [374](bugs/bug-374-interrupted-upload-prevents-handover.md) had one cause: the primary's deadline was the standby's too.
+Whatever used up the first 6 blocks, an overload or an upload that looked promising, left no time for a takeover. At the normal rate, though, the deadline uses only 6 s of P4's 15.
+
+**The primary has the TTL, and the standby the time after it.** A principal's revoke of a delegation with `standby` waits 9 blocks longer.
+On the leader's clock that is 4.5 s less two recent blocks, so one election or slow block still fits. An upload counts as evidence only until 5 blocks before the TTL ends.
+
+| Option | Result |
+|---|---|
+| A recovery after an owner's revoke | It needs no time, but the owner's `revoke` has returned, and the records must not change afterwards. |
+| An unconditional handover at a fixed age | Under overload it moves whole groups for nothing, and a faulty standby then costs the match of a healthy primary. |
+| The standby sends the final checkpoint without a promotion | Not built. It is the only design that also holds for any sequence of block times. A standby has no base, no credit and no right to commit, and its replica is final only once it stops acknowledging the whole group. |
+| The extension for automatic revokes | They have used up to 13 s by their deadline, and their revert is recovered. The first version extended one that an owner then repeated: 13 of 150 seeds of client outages under overload broke P4. |
+| The extension alone | 38 of 144 links that interrupt an upload still lost the match. |
+
+The cost: if two blocks take seconds just in that extension, the revoke takes over 15 s (17.2 s with blocks of 4 s), where it would have rolled the match back.
+
+The same work found four more steps that waited for a block, or assumed that one had passed:
+
+| Step | Failure | Now |
+|---|---|---|
+| A report that the leader passes on | A slow uplink made the executor replace its connection, which lost the report until its block: 17.7 s in `replaced-connection-loses-report`. | The next connection gets it again. |
+| An advanced credit | It reserved no room. With 6 writes per block, a final checkpoint waited in the queue until its revert. | After a slow block, those go first, also ahead of a promotion. |
+| A reservation for `reassign` | It counted 10 blocks: 17.3 s with blocks of 1 s. | It also ends by the recent block times. |
+| The delay before a detachment | An outage used it up and lost the standby's request, so the faulty primary could win the group. | It starts at the ledger's answer. A primary that hands over waits two blocks, and the leader tells it of its own requests. |
+
 ## What remains
 
-- Blocks that become much slower during a revoke defeat the predictions: those of an automatic revoke, and the two extensions. That is still bug 61.
-- A restart of all voters loses the time of one sync from their clock. With syncs of up to 1 s and a restart after each block, the simulator reached 15 s in 2 of about 660 runs.
-- With a restart after each block, an executor on a 64 kbit/s link may not reconnect within a term. Its automatic revoke took 15.1 s in 2 of 60 simulated runs.
+All of this is bug 61, and the [known issues](../docs/known-issues.md) name the tests.
+
+- Blocks that become much slower defeat the predictions: those of an automatic revoke, of a reservation, and of the three extensions.
+  For an automatic revoke no rule can avoid that. A block that opens after 6 s of silence may be the last one that is published within 15 s, so it would have to revert.
+  But writers that [return](withdrawn-revoke.md) after an outage of 6 s must keep their matches.
+- For the same reason, an executor that sees slow blocks reverts early. It counts a ledger outage as one of them.
+- Near 4.5 s no opening can be postponed, and a periodic checkpoint that has missed its seal delays the final one by two blocks. A primary that was killed in that time cost the match in 3 of 20 simulated runs
+  with syncs of 4.4 s, and in none of 70 with 2.2 to 3.8 s.
+- If all voters restart after each block, each leader seals one block and asks the standby late, and their clock loses the time of one sync. With syncs of 450 ms and a slow primary, 3 of 16 runs took up to 18.1 s.
+  With prompt disks, an executor on a 64 kbit/s link may not reconnect within a term: its automatic revoke took up to 15.4 s in 2 of 24 runs.
+- A promoted or moved delegation counts its writers' silence from its start.
 - A new leader knows no arrivals, and counts from the revoke's publication. Revokes in one block share the first one's arrival.
-- Near 4.5 s no opening can be postponed, so a promoted standby has only the usual 100 ms for its checkpoint.

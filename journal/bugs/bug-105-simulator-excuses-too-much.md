@@ -89,9 +89,9 @@ About 8,000 seeds of `3a15f44f` and its successors gave these, which the checks 
 |---|---|---|
 | 31001662 | The same | Both had corrupt checkpoints. The standby's last refusal was in the block of the revert, where the delegation has no term. |
 | 32000763 | P6, a faulty executor removed its partner | A cut caused the detachment, and corrupt checkpoints the revert. |
-| 32001289 | Recoverable after a final end | Probably bug 372, which the check excuses only for a lease that no process held. |
+| 32001289 | Recoverable after a final end | Probably [bug 372](bug-372-restart-misses-unknown-lease.md), whose fix removed the excuse. |
 | 31000034 | A connected quorum commits no block | Two of its three voters, both followers, received no large packet. |
 
-Seeds 2118 and 36000248 are no false alarms, but open bug 371: the primary had a fault, and an overload took 7 to 9 blocks of the revoke.
+Seeds 2118 and 36000248 are no false alarms, but [bug 371](bug-371-standby-gets-no-time.md): the primary had a fault, and an overload took 7 to 9 blocks of the revoke.
 
 Two excuses became narrower. P6 counts a backlog as a fault from 4 blocks on, instead of 1. A delay excuses a partner's removal only while it silences their stream.
