@@ -31,6 +31,20 @@ fn assert_returned(cluster: &mut Cluster, assignment: Assignment, value: &[u8], 
     assert!(cluster.read_value().unwrap() == value, "{context}");
 }
 
+/// A revoke that follows an automatic one has no extension, so an early fault must need none.
+#[track_caller]
+fn assert_returned_within_ttl(
+    cluster: &mut Cluster,
+    assignment: Assignment,
+    value: &[u8],
+    context: &str,
+) {
+    assert_returned(cluster, assignment, value, context);
+    let info = cluster.executors[STANDBY].get_info(assignment);
+    let block_count = info.end.unwrap().height.count_since(info.revoke_height.unwrap());
+    assert!(block_count <= DEFAULT_LEASE_TTL_BLOCKS, "{context}: {block_count} blocks");
+}
+
 /// Bug 371: the fault can begin in any block in which a healthy primary would still meet the TTL.
 #[test]
 fn returns_a_revoked_delegation_through_the_standby_after_any_fault_of_the_primary() {
@@ -49,7 +63,10 @@ fn returns_a_revoked_delegation_through_the_standby_after_any_fault_of_the_prima
             cluster.executors[PRIMARY].credit = 400;
             start_fault(&mut cluster.executors[PRIMARY]);
             let context = format!("{name} after {overloaded_blocks} blocks");
-            assert_returned(&mut cluster, assignment, &value, &context);
+            match overloaded_blocks {
+                ..=3 => assert_returned_within_ttl(&mut cluster, assignment, &value, &context),
+                _ => assert_returned(&mut cluster, assignment, &value, &context),
+            }
         }
     }
 }
@@ -64,7 +81,7 @@ fn counts_no_upload_as_progress_after_a_refusal() {
     primary.alter_commit =
         Some(|commit| commit.checkpoints.iter_mut().for_each(|sent| sent.checksum[0] ^= 1));
     primary.link.max_connection_bytes = Some(4000);
-    assert_returned(&mut cluster, assignment, &value, "refusals");
+    assert_returned_within_ttl(&mut cluster, assignment, &value, "refusals");
 }
 
 /// Bug 371, as in seed 2118 of the simulator on `3a15f44f`.
@@ -199,7 +216,7 @@ fn keeps_the_group_while_a_revoked_delegation_waits_for_an_overloaded_ledger() {
     cluster.run_blocks(12);
     assert_eq!(cluster.get_group(assignment), group);
     cluster.executors[PRIMARY].credit = 400;
-    assert_returned(&mut cluster, assignment, b"applied", "overload");
+    assert_returned_within_ttl(&mut cluster, assignment, b"applied", "overload");
 }
 
 /// The survivor's echo is the first large packet in either direction.

@@ -138,14 +138,12 @@ impl ExpiryPolicy {
         let is_new_leader = self.block_count <= LEADER_GRACE_BLOCKS;
         let grace_blocks = if is_new_leader { LEADER_GRACE_BLOCKS } else { 0 };
         let mut expiries = state.list_expiries_at(state.get_height(), grace_blocks);
-        if !self.are_withdrawals_stalled(state) {
-            expiries.retain(|it| match it.transaction.body {
-                Body::Expire(Expiry::Revoked { lease, owner }) => {
-                    !state.reverts_withdrawn(lease, owner)
-                }
-                _ => true,
-            });
-        }
+        expiries.retain(|it| match it.transaction.body {
+            Body::Expire(Expiry::Revoked { lease, owner }) => (state
+                .count_withdrawal_blocks(lease, owner))
+            .is_none_or(|block_count| self.are_withdrawals_stalled(state, block_count)),
+            _ => true,
+        });
         expiries.extend(self.list_timed_expiries(state, grace_blocks));
         expiries.extend(self.list_timed_revokes(state));
         expiries
@@ -212,8 +210,7 @@ impl ExpiryPolicy {
 
     /// A withdrawal revokes any number of delegations at once, and their final checkpoints may need
     /// any number of blocks. So their deadline counts from the last one that ended.
-    fn are_withdrawals_stalled(&self, state: &State) -> bool {
-        let ttl_blocks = state.get_parameters().lease_ttl_blocks;
-        self.reclaim_progress.is_some_and(|(_, height)| height + ttl_blocks <= state.get_height())
+    fn are_withdrawals_stalled(&self, state: &State, block_count: u64) -> bool {
+        self.reclaim_progress.is_some_and(|(_, height)| height + block_count <= state.get_height())
     }
 }

@@ -104,3 +104,25 @@ fn explicit_revokes_keep_their_deadline_during_a_withdrawal() {
     run_blocks(&mut node, lease, TTL_BLOCKS + 1 - 10);
     assert_eq!((list_ended(&node, false), list_ended(&node, true)), (vec![1], vec![7, 8]));
 }
+
+/// Bug 371. The standby's extension follows the TTL after the last hand-back.
+#[test]
+fn extends_the_deadline_of_a_withdrawn_delegation_with_a_standby() {
+    for hand_back_blocks in [1, 12] {
+        let mut node = Node::start_leading();
+        let lease = node.register_lease();
+        for name in ["first", "second"] {
+            let Body::Delegate(request) = create_delegate(name) else { unreachable!() };
+            node.submit_body(BOB, Body::Delegate(Delegate { has_standby: true, ..request }));
+        }
+        run_blocks(&mut node, lease, 5);
+        change_permission(&mut node, PrincipalChange::Withdraw);
+        run_blocks(&mut node, lease, hand_back_blocks);
+        hand_back(&mut node, lease, 1);
+        run_blocks(&mut node, lease, TTL_BLOCKS + revoke_budget::STANDBY_EXTENSION_BLOCKS);
+        assert!(!node.get_view().state.is_active(DelegationNumber(1)));
+        assert!(node.get_view().state.is_active(DelegationNumber(2)), "{hand_back_blocks}");
+        run_blocks(&mut node, lease, 1);
+        assert!(!node.get_view().state.is_active(DelegationNumber(2)), "{hand_back_blocks}");
+    }
+}

@@ -82,12 +82,8 @@ impl PendingBlock {
             self.state.maps.indexes.insert_automatic(number);
             self.announce_automatic_revoke(lease, number);
         } else {
-            // An automatic revoke has no time for the extension, also once it is final. That of a
-            // withdrawal waits for any progress instead.
-            if row.membership.is_some()
-                && self.state.get_rules().extends_protected_revokes
-                && !self.state.maps.indexes.is_withdrawn(number)
-            {
+            // An automatic revoke has no time for the extension, also once it is final.
+            if row.membership.is_some() && self.state.get_rules().extends_protected_revokes {
                 self.state.maps.indexes.insert_extended(number);
             }
             self.log.push_event(lease, LeaseEvent::Revoked(number));

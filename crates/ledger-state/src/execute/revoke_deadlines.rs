@@ -61,16 +61,25 @@ impl State {
         (indexes.iterate_revoked(lease, owner))
             .take_while(move |&(height, _)| height <= max_height)
             .filter(move |&(height, number)| match number {
+                _ if indexes.is_withdrawn(number) => false,
                 _ if indexes.is_extended(number) => height <= protected,
                 _ if indexes.is_automatic(number) => height <= automatic,
-                _ => height <= unprotected && !indexes.is_withdrawn(number),
+                _ => height <= unprotected,
             })
     }
 
-    /// Whether an `Expiry::Revoked` at this height would revert delegations that a withdrawal revoked.
-    pub fn reverts_withdrawn(&self, lease: LeaseId, owner: PrincipalId) -> bool {
-        let mut overdue = self.iterate_overdue_revokes(self.get_height(), lease, owner);
-        overdue.all(|number| self.maps.indexes.is_withdrawn(number))
+    /// If an `Expiry::Revoked` at this height would revert delegations that a withdrawal revoked,
+    /// returns the blocks of their longest deadline.
+    pub fn count_withdrawal_blocks(&self, lease: LeaseId, owner: PrincipalId) -> Option<u64> {
+        let (indexes, mut extension_blocks) = (&self.maps.indexes, 0);
+        for number in self.iterate_overdue_revokes(self.get_height(), lease, owner) {
+            if !indexes.is_withdrawn(number) {
+                return None;
+            } else if indexes.is_extended(number) {
+                extension_blocks = STANDBY_EXTENSION_BLOCKS;
+            }
+        }
+        Some(self.get_parameters().lease_ttl_blocks + extension_blocks)
     }
 }
 
