@@ -125,7 +125,7 @@ async function joinMatch({ name, token }: NonNullable<Session["match"]>): Promis
     handleCurrentEvent({ type: "connection", connectionState: handle.connectionState });
     handleCurrentEvent({ type: "opened", state: handle.state });
   } catch (error) {
-    handleCurrentEvent({ type: "closed", reason: error as Error });
+    handleCurrentEvent({ type: "closed", reason: error as LeaseholdError });
   }
 }
 
