@@ -5,7 +5,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 ## Defects and limits
 - A slot stays [connected](presence.md) while any player keeps reporting the delegation as unreachable or stalled, and after all of an executor's connections have closed together, until it hears a client.
 - Behind a gateway that forwards only upgrades, Chromium and Safari take up to 20 s to reconnect after an outage ([bug 83](bugs/bug-83-browser-throttles.md)).
-- A client that is killed, or a page that is closed, does not abandon the match of a cancelled `delegate` ([bug 373](bugs/bug-373-closed-client-keeps-fee.md)).
+- A repetition of a cancelled `delegate` in another process keeps its match only while a writer is connected, or once one has committed. A client that is killed, or a page that is closed, does not abandon the match of a cancelled `delegate` ([bug 373](bugs/bug-373-closed-client-keeps-fee.md)).
 - Within its token's rates, a player's messages can fill the link of another player, whose updates wait behind them.
 
 - An executor counts a ledger outage as a slow block. After an election just before it, it reverts a match without writers early, and recovers it ([revokes](revoke-budget.md#what-remains)).

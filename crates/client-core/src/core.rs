@@ -19,7 +19,7 @@ use crate::environment::{Environment, TICK_INTERVAL};
 use crate::executors::Executors;
 use crate::handle::Handle;
 use crate::ledger::{Ledger, Pool};
-use crate::orphans::Orphans;
+use crate::orphans::{Orphans, SharedClaims};
 use crate::relays::Relays;
 use crate::{
     Action, AddressScope, CallKind, ConnectionId, ConnectionState, Credential, Error, Event,
@@ -118,6 +118,11 @@ impl Core {
     /// Returns which of the archives gets the next query for history, while it is healthy.
     pub fn get_archive_index(&self) -> usize {
         self.context.ledger.nodes.get_next_offset(Pool::Archives)
+    }
+
+    /// It then abandons no match that a caller of another core with these `claims` has obtained.
+    pub fn share_claims(&mut self, claims: &'static SharedClaims) {
+        self.orphans.shared_claims = Some((claims, self.context.environment.network.chain_id));
     }
 
     /// Whether a cancelled or failed call may have created a delegation that it has yet to abandon.
@@ -287,7 +292,12 @@ impl Core {
     /// Releases the handle's slot and frees the handle. It reports nothing more.
     pub fn release_handle(&mut self, id: HandleId) {
         if let Some(mut handle) = self.handles.remove(id) {
-            handle.get_opened_origin().inspect(|&origin| self.orphans.claim_lineage(origin));
+            if let Some(origin) = handle.get_opened_origin() {
+                self.orphans.claim_lineage(origin);
+                if handle.is_attached_owner() {
+                    self.orphans.share_claim(origin);
+                }
+            }
             handle.release_channel(&mut self.context);
             self.unsettled.remove(&id);
         }

@@ -39,6 +39,7 @@ pub use event::*;
 pub use handle::{Source, Target, get_changed_keys, list_conflict_keys};
 pub use network::{Action, AddressScope, ConnectionId, Peer};
 pub use options::*;
+pub use orphans::SharedClaims;
 pub use recording::{RecordingCursor, RecordingFrame};
 pub use reply::{Reply, Submitted};
 pub use sorted_map::SortedMap;

@@ -5,12 +5,13 @@
 //! orphan as unreachable, and its executor revokes it if it hears no writer.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Answer, Body, Continuation, DelegationInfo, DelegationNumber, Effect, Height, Query, Receipt,
-    SigningKey, Time, TransactionId, UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
+    Answer, Body, ChainId, Continuation, DelegationInfo, DelegationNumber, Effect, Height, Query,
+    Receipt, SigningKey, Time, TransactionId, UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
 };
 
 use crate::context::Context;
@@ -22,6 +23,26 @@ const REPETITION_TIME: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A delegation that outlasts these reports has a writer. One with a standby moves after the first.
 const MAX_REPORT_COUNT: u8 = 4;
+
+/// A claim lasts until a lineage whose number is a multiple of this later replaces it.
+const SHARED_CLAIM_COUNT: usize = 16 * 1024;
+
+/// The lineages that the callers of several clients have recently obtained. A call may be repeated on a
+/// new client, while the closed one still has its orphan. It has no lock, which a `fork` could inherit.
+pub struct SharedClaims([AtomicU64; SHARED_CLAIM_COUNT]);
+
+impl SharedClaims {
+    #[expect(clippy::new_without_default, reason = "only a static is large enough for it")]
+    pub const fn new() -> Self {
+        Self([const { AtomicU64::new(0) }; SHARED_CLAIM_COUNT])
+    }
+
+    /// Returns the lineage's entry, and the value that stands for its claim.
+    fn locate_claim(&self, chain_id: ChainId, origin: DelegationNumber) -> (&AtomicU64, u64) {
+        let value = u64::from_le_bytes(chain_id.0).wrapping_add(origin.0);
+        (&self.0[(value % SHARED_CLAIM_COUNT as u64) as usize], value)
+    }
+}
 
 #[derive(Clone, Copy)]
 enum Subject {
@@ -46,6 +67,7 @@ pub(crate) struct Orphans {
     orphans: Vec<Orphan>,
     /// The lineages that a caller has obtained since `orphans` was last empty.
     claimed_origins: SortedMap<DelegationNumber, ()>,
+    pub shared_claims: Option<(&'static SharedClaims, ChainId)>,
 }
 
 /// Returns the delegation that the request at `index` of a transaction with `effect` has created.
@@ -110,6 +132,23 @@ impl Orphans {
         }
     }
 
+    /// For a lineage that the caller did not create. The others would only replace such claims.
+    pub fn share_claim(&self, origin: DelegationNumber) {
+        if let Some((entry, value)) = self.locate_shared_claim(origin) {
+            entry.store(value, Ordering::Relaxed);
+        }
+    }
+
+    fn is_claimed(&self, origin: DelegationNumber) -> bool {
+        self.claimed_origins.get(&origin).is_some()
+            || (self.locate_shared_claim(origin))
+                .is_some_and(|(entry, value)| entry.load(Ordering::Relaxed) == value)
+    }
+
+    fn locate_shared_claim(&self, origin: DelegationNumber) -> Option<(&'static AtomicU64, u64)> {
+        self.shared_claims.map(|(claims, chain_id)| claims.locate_claim(chain_id, origin))
+    }
+
     /// Returns whether it has started a query.
     pub fn start_due_polls(&mut self, context: &mut Context) -> bool {
         let (Context { environment, ledger, .. }, mut has_polled) = (context, false);
@@ -137,14 +176,19 @@ impl Orphans {
         reply: &Result<Reply>,
     ) -> bool {
         if let Ok(Reply::Submitted(submitted)) = reply
-            && let Effect::Delegated { assignment, .. } = submitted.effect
+            && let Effect::Delegated { assignment, is_new } = submitted.effect
         {
             self.claim_lineage(assignment.origin);
+            if !is_new {
+                self.share_claim(assignment.origin);
+            }
         }
         let Some(index) = self.orphans.iter().position(|orphan| orphan.request == Some(request))
         else {
             return false;
         };
+        let is_claimed = matches!(reply, Ok(Reply::Answer(_, Answer::Delegations(infos)))
+            if matches!(&infos[..], [Some(info)] if self.is_claimed(info.assignment.origin)));
         let orphan = &mut self.orphans[index];
         (orphan.request, orphan.poll_at) = (None, context.environment.now + POLL_INTERVAL);
         let is_pending = match reply {
@@ -152,9 +196,7 @@ impl Orphans {
                 orphan.handle_receipt(*height, receipt.as_ref())
             }
             Ok(Reply::Answer(_, Answer::Delegations(infos))) => {
-                matches!(&infos[..], [Some(info)]
-                    if self.claimed_origins.get(&info.assignment.origin).is_none()
-                        && orphan.handle_info(context, info))
+                matches!(&infos[..], [Some(info)] if !is_claimed && orphan.handle_info(context, info))
             }
             Err(Error::Refused(leasehold_protocol::Error::Unauthorized(_))) => false,
             _ => true,

@@ -39,6 +39,28 @@ fn a_dropped_client_returns_the_fee_of_its_cancelled_delegate() {
 }
 
 #[test]
+fn a_client_leaves_the_match_that_a_repetition_on_another_client_has_received() {
+    run_system(keep_defaults, async |system| {
+        let reader = &system.client;
+        reader.write(Transaction::new().add("wallet", 100)).await?;
+        let delegate =
+            |client: &Client| client.delegate("match").keys(["pool"]).fee("wallet", "pool", 10);
+        let first = system.create_client("client")?;
+        assert!(delegate(&first).into_future().now_or_never().is_none());
+        wait_until("the fee is paid", async || {
+            Ok((read_balances(reader, ["wallet"]).await? == [90]).then_some(()))
+        })
+        .await?;
+        // Its handle closes without a transaction, as after issuing tokens.
+        let number = delegate(&system.create_client("client")?).await?.get_number();
+        first.wait_for_cancelled_delegations().await;
+        assert!(!first.has_cancelled_delegations());
+        assert_eq!(reader.get_delegation(number).await?.end, None);
+        Ok(())
+    });
+}
+
+#[test]
 fn late_joiner_pays_into_the_pool_once_and_is_refunded_if_declined() {
     run_system(keep_defaults, async |system| {
         let cli = Cli::new(system);

@@ -287,6 +287,11 @@ impl Handle {
         self.opened.as_ref().map(|opened| opened.assignment.origin)
     }
 
+    /// Whether it is an owner's handle of a delegation that another call has created.
+    pub fn is_attached_owner(&self) -> bool {
+        self.created.is_none() && self.credential.get_owner_key().is_some()
+    }
+
     /// Notes that no caller receives the handle. Returns the delegation that this orphans.
     pub fn disown(&mut self) -> Option<(&Arc<SigningKey>, DelegationNumber)> {
         self.opened = None;

@@ -33,7 +33,7 @@ use crate::{
     TransactionNumber,
 };
 use leasehold_client_core::{
-    CallResult, Core, CoreConfig, Credential, HandleId, Reply, Submitted, Target,
+    CallResult, Core, CoreConfig, Credential, HandleId, Reply, SharedClaims, Submitted, Target,
 };
 
 const WATCH_QUEUE_BLOCKS: usize = 64;
@@ -79,8 +79,11 @@ pub(crate) fn erase_future<'a, T>(
 
 impl Driver {
     fn new(config: CoreConfig, platform: Platform, now: Time) -> Self {
+        static CLAIMS: SharedClaims = SharedClaims::new();
+        let mut core = Core::new(config, now);
+        core.share_claims(&CLAIMS);
         let shared = Mutex::new(Shared {
-            core: Core::new(config, now),
+            core,
             platform,
             sleepers: Sleepers::default(),
             requests: FxHashMap::default(),
