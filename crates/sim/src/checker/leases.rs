@@ -185,14 +185,14 @@ impl Checker {
     }
 
     /// Whether `executor` has waited long for two of the blocks that it had just received at
-    /// `height`, or later ones. That includes the block that it waits for at `now`.
+    /// `height`, or later ones until `now`. That includes the block that it waits for then.
     pub(super) fn has_slow_feed(&self, executor: ProcessIndex, height: Height, now: Time) -> bool {
         let times = &self.leases.feed_times;
         let earlier = times.range((executor, Height::ZERO)..(executor, height));
         let start =
             earlier.rev().take(RECENT_BLOCK_COUNT).last().map_or((executor, height), |it| *it.0);
         let recent = times.range(start..(executor + 1, Height::ZERO));
-        has_two_slow_gaps(recent.map(|(_, &time)| time).chain([now]))
+        has_two_slow_gaps(recent.map(|(_, &time)| time).filter(|&time| time <= now).chain([now]))
     }
 
     pub fn record_feed_time(&mut self, executor: ProcessIndex, status: &EngineStatus, now: Time) {

@@ -143,7 +143,7 @@ impl Checker {
             let transactions = self.decode_transactions(&block, counters);
             self.revokes.record_final_revokes(&transactions);
             self.record_slot_resets(&infos, now);
-            self.check_requested_reverts(now, &infos, &transactions, counters);
+            self.check_requested_reverts(&infos, &transactions, counters);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.recordings.record_standbys(&infos, now);
             self.check_failovers(now, &infos);

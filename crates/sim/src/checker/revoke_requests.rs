@@ -19,16 +19,25 @@ use crate::context::Counters;
 /// `FINAL_UPLOAD_TIME` on a clock that is 1% fast.
 const MIN_UPLOAD_TIME: Duration = Duration::from_millis(990);
 
+/// A transaction that an executor has sent to be relayed.
+struct Request {
+    time: Time,
+    executor: ProcessIndex,
+    body: Body,
+    /// The last time until then at which the executor had no route.
+    unrouted_time: Option<Time>,
+}
+
 #[derive(Default)]
 pub struct RevokeRequestHistory {
-    /// The transactions that executors have sent to be relayed, in the order of their times.
-    requests: Vec<(Time, ProcessIndex, Body)>,
+    /// In the order of their times.
+    requests: Vec<Request>,
     /// When each executor first learned that a delegation is reported as unreachable.
     report_times: BTreeMap<(ProcessIndex, DelegationNumber), Time>,
     /// The executors without a route to the leader.
     unrouted_executors: BTreeSet<ProcessIndex>,
-    /// When each executor got a route after it had none.
-    route_times: BTreeSet<(ProcessIndex, Time)>,
+    /// The last time at which each executor had no route.
+    unrouted_times: BTreeMap<ProcessIndex, Time>,
     /// The delegations that their executor has reverted before the ledger's deadline.
     requested_reverts: BTreeSet<DelegationNumber>,
 }
@@ -59,7 +68,13 @@ impl RevokeRequestHistory {
         if let LedgerRequest::Relay { transaction, .. } = request
             && let Ok(signed) = SignedTransaction::decode(transaction.clone())
         {
-            self.requests.push((now, executor, signed.transaction.body));
+            let unrouted_time = self.unrouted_times.get(&executor).copied();
+            self.requests.push(Request {
+                time: now,
+                executor,
+                body: signed.transaction.body,
+                unrouted_time,
+            });
         }
     }
 
@@ -70,37 +85,44 @@ impl RevokeRequestHistory {
     }
 
     pub fn record_route(&mut self, now: Time, executor: ProcessIndex, has_route: bool) {
-        if !has_route {
-            self.unrouted_executors.insert(executor);
-        } else if self.unrouted_executors.remove(&executor) {
-            self.route_times.insert((executor, now));
+        if self.unrouted_executors.remove(&executor) || !has_route {
+            self.unrouted_times.insert(executor, now);
         }
+        self.unrouted_executors.extend((!has_route).then_some(executor));
     }
 
     pub(super) fn is_reverted_on_request(&self, number: DelegationNumber) -> bool {
         self.requested_reverts.contains(&number)
     }
 
-    /// `executor` has requested the revert of `info`. The final checkpoint's time counts from the
-    /// revoke. If that may have waited for a route, it counts from the report.
-    fn check_upload_time(&self, info: &DelegationInfo, executor: ProcessIndex) {
+    fn iterate_requests(&self, info: &DelegationInfo) -> impl Iterator<Item = &Request> {
+        self.requests.iter().filter(|request| find_decision_height(info, &request.body).is_some())
+    }
+
+    /// Returns the first request of `executor` to revert `info`, and the height that it names. The
+    /// one that has committed may be a repetition.
+    fn find_revert(&self, info: &DelegationInfo, executor: ProcessIndex) -> (&Request, Height) {
+        let revert = self.iterate_requests(info).find_map(|request| match request.body {
+            Body::RevertUnreachable { height, .. } if request.executor == executor => {
+                Some((request, height))
+            }
+            _ => None,
+        });
+        revert.expect("the executor has sent its request")
+    }
+
+    /// The final checkpoint's time counts from the revoke. If that may have waited for a route, it
+    /// counts from the report.
+    fn check_upload_time(&self, info: &DelegationInfo, revert: &Request) {
+        let &Request { time: revert_time, executor, unrouted_time, .. } = revert;
         let number = info.assignment.number;
-        let mut requests =
-            self.requests.iter().filter(|(.., body)| find_decision_height(info, body).is_some());
-        let revoke_time = requests.clone().next().map(|request| request.0);
-        let &(revert_time, ..) = requests
-            .find(|(_, sender, body)| {
-                *sender == executor && matches!(body, Body::RevertUnreachable { .. })
-            })
-            .expect("the executor has sent its request");
+        let revoke_time = self.iterate_requests(info).next().map(|request| request.time);
         let max_start_time = revert_time - MIN_UPLOAD_TIME;
-        let mut new_routes =
-            self.route_times.range((executor, max_start_time)..=(executor, revert_time));
         let report_time = self.report_times.get(&(executor, number)).copied();
         let is_early_enough = |time: Option<Time>| time.is_some_and(|time| time <= max_start_time);
         assert!(
             is_early_enough(report_time)
-                && (is_early_enough(revoke_time) || new_routes.next().is_some()),
+                && (is_early_enough(revoke_time) || unrouted_time >= Some(max_start_time)),
             "P5: {} reverts delegation {number} at {revert_time:?}, too soon after its report at \
              {report_time:?} and its revoke at {revoke_time:?}",
             info.executor
@@ -113,13 +135,12 @@ impl Checker {
     /// keeps the checks of its deadline. For any other, those of the recovery show that nothing is lost.
     pub(super) fn check_requested_reverts(
         &mut self,
-        now: Time,
         infos: &[DelegationInfo],
         transactions: &[(Body, Effect)],
         counters: &mut Counters,
     ) {
         for (body, _) in transactions {
-            let Body::RevertUnreachable { lease, height, numbers, .. } = body else { continue };
+            let Body::RevertUnreachable { lease, numbers, .. } = body else { continue };
             let reverted = infos.iter().filter(|info| {
                 has_reverted_as_revoked(info)
                     && info.assignment.lease == *lease
@@ -132,12 +153,13 @@ impl Checker {
                 if previous.is_some_and(|revoke| revoke.author == RevokeAuthor::Principal) {
                     continue;
                 }
+                let (revert, height) = self.revoke_requests.find_revert(info, executor);
                 assert!(
-                    self.has_slow_feed(executor, *height, now),
+                    self.has_slow_feed(executor, height, revert.time),
                     "P5: {} reverts delegation {number} although blocks are prompt",
                     info.executor
                 );
-                self.revoke_requests.check_upload_time(info, executor);
+                self.revoke_requests.check_upload_time(info, revert);
                 self.revoke_requests.requested_reverts.insert(number);
                 *counters.entry("delegation.reverted_on_request").or_default() += 1;
             }
