@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use leasehold_executor::engine::EngineStatus;
-use leasehold_ledger_state::State;
+use leasehold_ledger_state::{RevokeAuthor, State};
 use leasehold_protocol::limits::LEADER_GRACE_BLOCKS;
 use leasehold_protocol::revoke_budget::{RECENT_BLOCK_COUNT, STANDBY_EXTENSION_BLOCKS};
 use leasehold_protocol::{
@@ -118,8 +118,10 @@ impl Checker {
         let ttl_blocks = self.get_state().get_parameters().lease_ttl_blocks;
         let max_delay_blocks = ttl_blocks + LEADER_GRACE_BLOCKS + 1;
         if let Some(revoke_height) = delegation.revoke_height {
-            // A new leader's grace does not add to the extension.
-            let max_delay_blocks = match delegation.terms.has_standby {
+            // Only a revoke that began as a final one is extended, and no leader's grace adds to that.
+            let first_revoke = self.get_state_at(revoke_height).find_revoke(number);
+            let is_final = first_revoke.is_some_and(|it| it.author == RevokeAuthor::Principal);
+            let max_delay_blocks = match delegation.terms.has_standby && is_final {
                 true => max_delay_blocks.max(ttl_blocks + STANDBY_EXTENSION_BLOCKS + 1),
                 false => max_delay_blocks,
             };
@@ -203,7 +205,7 @@ impl Checker {
         if let Some((_, &previous_time)) = times.range((executor, Height::ZERO)..key).next_back()
             && let Some(lease) = status.lease
         {
-            self.presence.record_feed_gap(lease, now - previous_time);
+            self.presence.record_feed_gap(lease, previous_time..now);
         }
         times.insert(key, now);
     }

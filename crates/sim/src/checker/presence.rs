@@ -2,6 +2,7 @@
 //! true in time: those of the handles, and the committed one of the program.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use leasehold_client_core::HandleId;
@@ -34,6 +35,8 @@ pub struct PresenceSample {
     pub handle: Handle,
     pub origin: DelegationNumber,
     pub slot: Option<SlotIndex>,
+    /// It has a writer's token, and not the owner's key.
+    pub is_player: bool,
     /// `None` for an observer's token.
     pub view: Option<u64>,
     /// It holds its slot, runs, and has a fault neither of its own nor on its own paths. A fault of
@@ -74,6 +77,8 @@ pub struct PresenceHistory {
     report_times: BTreeMap<DelegationNumber, Time>,
     /// The same for stalls, each of which shows that a writer was alive.
     stall_times: BTreeMap<DelegationNumber, Time>,
+    /// The end of the last gap above `MAX_FEED_GAP` in each lease's feed.
+    feed_resume_times: BTreeMap<LeaseId, Time>,
 }
 
 /// Returns the delegations that `response` reports as unreachable. A withdrawn revoke restores its report.
@@ -116,13 +121,11 @@ impl PresenceHistory {
         self.handles.entry(handle).or_default().service = None;
     }
 
-    /// The executor of `lease` has received a block `gap` after the previous one. The samples of the
-    /// ledger miss the delay of its own feed.
-    pub(super) fn record_feed_gap(&mut self, lease: LeaseId, gap: Duration) {
-        if gap > MAX_FEED_GAP {
-            for history in self.handles.values_mut() {
-                history.service.take_if(|((_, server), _)| *server == lease);
-            }
+    /// The executor of `lease` has received no block during `gap`. The samples of the ledger miss the
+    /// delay of its own feed.
+    pub(super) fn record_feed_gap(&mut self, lease: LeaseId, gap: Range<Time>) {
+        if gap.end - gap.start > MAX_FEED_GAP {
+            self.feed_resume_times.insert(lease, gap.end);
         }
     }
 
@@ -195,19 +198,23 @@ impl PresenceHistory {
         timeout: Duration,
         now: Time,
     ) -> Option<bool> {
-        let (number, _) =
+        let (number, lease) =
             witness.service.filter(|_| self.get_service_time(witness, now) >= timeout)?;
         let history = self.slots.get(&(witness.origin, slot));
-        let mut holders = samples
-            .iter()
-            .filter(|other| other.slot == Some(slot) && other.service == witness.service);
-        if holders.any(|holder| self.get_service_time(holder, now) >= timeout) {
+        let mut served = samples.iter().filter(|other| {
+            other.service == witness.service && self.get_service_time(other, now) >= timeout
+        });
+        if served.clone().any(|holder| holder.slot == Some(slot)) {
             return history
                 .is_none_or(|history| now - history.reset_time >= timeout)
                 .then_some(true);
         }
-        let audible_time =
-            history.map(|history| history.audible_time).max(self.stall_times.get(&number).copied());
+        // An executor that hears a player waits neither for the ledger nor after a stall's report.
+        let ledger_time = match served.any(|other| other.is_player) {
+            true => None,
+            false => self.stall_times.get(&number).max(self.feed_resume_times.get(&lease)).copied(),
+        };
+        let audible_time = history.map(|history| history.audible_time).max(ledger_time);
         let report_end =
             self.report_times.get(&number).map(|&time| time + UNREACHABLE_REPORT_LIFETIME);
         (now - audible_time.max(report_end).unwrap_or_default() >= timeout).then_some(false)

@@ -115,14 +115,13 @@ impl Workload {
                 && assignment == Some(latest.assignment)
                 && latest.end.is_none()
                 && latest.revoke_height.is_none();
-            let is_observer = handle
-                .token
-                .as_ref()
-                .is_some_and(|token| matches!(token.access, Access::Observer { .. }));
+            let access = handle.token.as_ref().map(|token| &token.access);
+            let is_observer = matches!(access, Some(Access::Observer { .. }));
             Some(PresenceSample {
                 handle: (self.process, id),
                 origin: latest.assignment.origin,
                 slot: handle.slot,
+                is_player: matches!(access, Some(Access::Writer { .. })),
                 view: (!is_observer).then(|| self.core.get_connected_slots(id)),
                 is_faultless: is_attached
                     && path.is_faultless
