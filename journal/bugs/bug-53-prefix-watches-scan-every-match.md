@@ -20,7 +20,7 @@ got `gap` (`watches/watch-fails-at-revert-storm`), and a single one got the bloc
 - **What remained.** On 32 cores the case passed four runs at load averages of 28 to 102, with silences of 6 to 9 s, and failed two near 100 to 150. The 40 blocks still limited the time for any size.
 - **Second fix.** Each part renews a demand, for which the node keeps that block and all later ones: for 30 blocks, plus one per 4,096 keys (`watch_backlog.rs`). The backlog has at most 750 blocks and a sixteenth of the chain's limit on memory.
   The sorted keys stay too, so a client whose timeout was shorter than the sort finds them when it returns. The SDK waits 4.8 s between parts, and after a `gap` it returns to the node that was sending.
-- **Result.** Over 5 Mbit/s, a revert of 100,000 records gave `gap` before, and now arrives 102 blocks late (`watches/watch-gets-gap-on-slow-link`). In six runs of the storm at load averages of 140 to 350, no watch got `gap`.
-  Three of them failed all the same, because a watcher had not caught up within the case's 40 s.
+- **Result.** Over 5 Mbit/s, a revert of 100,000 records gave `gap` before, and now arrives 102 blocks late (`watches/watch-gets-gap-on-slow-link`). The storm passed five runs of five at load averages of 109 to 148.
+  At 150 to 350 it passed three of six. No watch got `gap` there either, but some had not caught up within the case's 40 s.
 - **Rejected.** A pin that belongs to the connection. The consumer's own thread is the slow part, and one that reads nothing for 10 s loses its connection.
 - **Tests.** `keeps_the_blocks_of_a_watch_that_receives_a_large_one_slowly`, `keeps_at_most_five_minutes_of_blocks_for_watches` and `returns_after_a_gap_to_the_node_that_was_sending_a_large_block`.
