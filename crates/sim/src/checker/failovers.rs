@@ -113,6 +113,18 @@ impl FailoverHistory {
         })
     }
 
+    /// Whether a fault that began after `standby` requested its promotion in `group` made it unhealthy.
+    pub(super) fn has_failed_after_promotion(
+        &self,
+        group: &GroupInfo,
+        standby: ProcessIndex,
+    ) -> bool {
+        self.request_times.get(&(standby, group.id, group.epoch)).is_some_and(|&(time, _)| {
+            (self.faults.iter())
+                .any(|fault| fault.start_time > time && fault.failed_executors.contains(&standby))
+        })
+    }
+
     /// `info` has just reverted, at its lease's expiry or its revoke's deadline. If its executor removed a healthy partner,
     /// it must have been healthy too, and have failed later. With `has_own_fault`, which no partner can notice, a cut
     /// between the two was its second fault.

@@ -6,7 +6,7 @@ use leasehold_client_core::HandleId;
 use leasehold_ledger_state::RevokeAuthor;
 use leasehold_protocol::revoke_budget::{RECENT_BLOCK_COUNT, STANDBY_EXTENSION_BLOCKS};
 use leasehold_protocol::{
-    Body, DelegationInfo, DelegationNumber, Effect, EndReason, Height, LeaseId,
+    Body, DelegationInfo, DelegationNumber, Effect, EndReason, GroupInfo, Height, LeaseId,
 };
 
 use super::Checker;
@@ -232,6 +232,16 @@ impl Checker {
             || has_link_fault(executors[0], revoke_height)
             || self.refusals.has_refusal_since(number, revoke_height)
             || (is_promoted && self.failovers.is_promoted_during_partition(&group, executors));
+        // A delegation is unprotected after a failover, and a primary without credit needs one.
+        if let Some(promotion_height) = self.find_promotion_height(number, &group, revoke_height)
+            && let [overload_count, later_count] = [revoke_height, promotion_height]
+                .map(|height| count_blocks(overload_heights, executors[0], height))
+            && overload_count - later_count >= FAULTY_BACKLOG_BLOCKS
+            && self.failovers.has_failed_after_promotion(&group, executors[1])
+            && self.is_unprotected_since(number, promotion_height)
+        {
+            return;
+        }
         let has_standby_fault = has_link_fault(executors[1], recent_height)
             || held_leases.get(&executors[1]) != Some(&group.standby)
             || (is_promoted && self.refusals.has_refusal_after_term(number, group.term));
@@ -240,6 +250,26 @@ impl Checker {
             "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
             revoked.executor
         );
+    }
+
+    /// Returns the first block from `start_height` on in which the standby of `group` is the primary.
+    fn find_promotion_height(
+        &self,
+        number: DelegationNumber,
+        group: &GroupInfo,
+        start_height: Height,
+    ) -> Option<Height> {
+        (start_height.0..self.get_height().0).map(Height).find(|&height| {
+            let info = super::find_delegation(self.get_state_at(height), number);
+            info.map(|info| info.assignment.lease) == group.standby
+        })
+    }
+
+    fn is_unprotected_since(&self, number: DelegationNumber, start_height: Height) -> bool {
+        (start_height.0..self.get_height().0).all(|height| {
+            let info = super::find_delegation(self.get_state_at(Height(height)), number);
+            info.is_some_and(|info| info.standby.is_none())
+        })
     }
 
     /// An owner's revoke is never withdrawn. An automatic one reverts no delegation whose writer has
