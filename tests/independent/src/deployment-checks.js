@@ -17,6 +17,7 @@ import {
   checkSeats,
   checkShowOutcomes,
   checkSubscribers,
+  countDelayedDisconnects,
   listStreams,
 } from "./show-checks.js";
 
@@ -211,6 +212,7 @@ export function summarizeDeployment(history) {
       history.getEvents("replacement_match").flatMap(({ replacements }) => replacements),
       ({ code }) => code,
     ),
+    delayedDisconnectCount: countDelayedDisconnects(history),
     coldReadCount: history.getEvents("cold_read").length,
     datagramFaultCount: history.getEvents("datagram_fault").length,
     zoneProtectionCount: [...listZoneProtections(history)].filter(({ fault, zones }) =>

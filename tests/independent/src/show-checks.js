@@ -4,6 +4,9 @@ import { getWeight } from "./shows.js";
 
 /** The promised 5 s, and 1 s for the delivery and the sampling. */
 const MAX_PRESENCE_DELAY_MS = 6000;
+/** Blocks this far apart make commits late, and an executor throttles until `THROTTLE_MS` afterwards. */
+const MIN_STALL_MS = 1000;
+const THROTTLE_MS = 2000;
 /** What the executor's new registration and its upload may take of a recovery timeout. */
 const RECOVERY_MARGIN_MS = 5000;
 /** No fault keeps an executor from every archive for longer. */
@@ -175,17 +178,46 @@ export function* checkMessages(history) {
   }
 }
 
-/** Returns the last sample of the first span that exceeds the limit and in which `slot` is always wrong. */
-function findWrongPresence(history, samples, slot) {
-  let since;
-  for (const sample of samples) {
-    const { at, view, present, absent } = sample;
-    const isWrong = view && (view.includes(slot) ? absent : present).includes(slot);
-    // An executor decides nothing while it has no ledger, and the time then restarts.
-    const hasQuorum = since && history.getQuorumTime(since, at) === at - since;
-    since = isWrong ? (hasQuorum ? since : at) : undefined;
-    if (at - since > MAX_PRESENCE_DELAY_MS) return sample;
+/** An executor counts no silence while the chain stalls, and while it throttles its output afterwards. */
+function listStalls(history) {
+  return [...listPairs(history.getEvents("block"))]
+    .filter(([earlier, later]) => later.sealedMs - earlier.sealedMs > MIN_STALL_MS)
+    .map((blocks) => blocks.map(({ height }) => history.timeline.getTime(height)))
+    .map(([start, end]) => ({ start, end: end + THROTTLE_MS }));
+}
+
+/** Each slot whose presence was wrong for longer than the limit, which restarts after each of `pauses`. */
+function* listWrongSlots({ name, samples }, pauses) {
+  for (const slot of [1, 2, 3, 4]) {
+    let since;
+    for (const sample of samples) {
+      const { at, view, present, absent } = sample;
+      const isWrong = view && (view.includes(slot) ? absent : present).includes(slot);
+      const isPaused = pauses.some(({ start, end }) => start <= at && end > since);
+      since = isWrong ? (isPaused ? at : (since ?? at)) : undefined;
+      if (at - since > MAX_PRESENCE_DELAY_MS) {
+        yield [`the presence of slot ${slot} stayed wrong`, name, sample];
+        break;
+      }
+    }
   }
+}
+
+/** The failovers and moves of `show`, each of which restarts the limit until bug 378 is fixed. */
+function listMoves({ streams }) {
+  return streams
+    .filter(({ viewer }) => viewer === "owner")
+    .flatMap(({ entries }) => entries.filter(({ type }) => type === "opened"))
+    .map(({ at }) => ({ start: at, end: at }));
+}
+
+/** The wrong presences that `checkPresence` accepts only because of bug 378. */
+export function countDelayedDisconnects(history) {
+  const stalls = listStalls(history);
+  const countExcused = (show) =>
+    [...listWrongSlots(show, stalls)].length -
+    [...listWrongSlots(show, [...stalls, ...listMoves(show)])].length;
+  return history.getEvents("show").reduce((sum, show) => sum + countExcused(show), 0);
 }
 
 export function* checkPresence(history) {
@@ -200,11 +232,10 @@ export function* checkPresence(history) {
       }
     }
   }
-  for (const { name, samples } of history.getEvents("show")) {
-    for (const slot of [1, 2, 3, 4]) {
-      const sample = findWrongPresence(history, samples, slot);
-      if (sample) yield [`the presence of slot ${slot} stayed wrong`, name, sample];
-    }
+  const stalls = listStalls(history);
+  for (const show of history.getEvents("show")) {
+    const { name, samples } = show;
+    yield* listWrongSlots(show, [...stalls, ...listMoves(show)]);
     // The steady player was connected for the last 3 s, so no silence can explain this.
     for (const [earlier, later] of listPairs(samples)) {
       if (!earlier.view?.includes(1) || later.view?.includes(1) !== false) continue;

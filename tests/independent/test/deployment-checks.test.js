@@ -5,6 +5,7 @@ import { DEPLOYMENT_CHECKS } from "../src/deployment-checks.js";
 import { History } from "../src/history.js";
 import { PLAYERS } from "../src/markets.js";
 import { checkReplicas } from "../src/recovery-checks.js";
+import { countDelayedDisconnects } from "../src/show-checks.js";
 import { getWeight } from "../src/shows.js";
 
 const NAME = "show/0/0";
@@ -180,10 +181,11 @@ function createHistory() {
   return events;
 }
 
-function listFindings(check, events) {
-  const history = new History(Object.values(events).sort((left, right) => left.at - right.at));
-  return Array.from(check(history), ([description]) => description);
-}
+const indexEvents = (events) =>
+  new History(Object.values(events).sort((left, right) => left.at - right.at));
+
+const listFindings = (check, events) =>
+  Array.from(check(indexEvents(events)), ([description]) => description);
 
 const getEntries = (events, viewer) =>
   events.show.streams.find((stream) => stream.viewer === viewer).entries;
@@ -324,6 +326,25 @@ for (const [name, expectedText, alterHistory] of ALTERATIONS) {
     );
   });
 }
+
+test("a stall of the chain restarts the time of a disconnect, and a move counts as bug 378", () => {
+  const checkDisconnect = (alterHistory) => {
+    const events = createHistory();
+    const createSample = (_, index) => ({ at: 1000 * index, view: [3], present: [], absent: [3] });
+    events.show.samples = Array.from({ length: 10 }, createSample);
+    alterHistory(events);
+    const findings = listFindings(DEPLOYMENT_CHECKS.presence, events);
+    return [findings.length, countDelayedDisconnects(indexEvents(events))];
+  };
+  const addStall = (durationMs) => (events) =>
+    ([events.block2.sealedMs, events.block3.sealedMs] = [0, durationMs]);
+  const addMove = (at) => (events) =>
+    events.show.streams.push({ viewer: "owner", entries: [{ type: "opened", at }] });
+  assert.deepEqual(checkDisconnect(addStall(1000)), [1, 0]);
+  assert.deepEqual(checkDisconnect(addStall(1001)), [0, 0]);
+  assert.deepEqual(checkDisconnect(addMove(3000)), [0, 1]);
+  assert.deepEqual(checkDisconnect(addMove(2000)), [1, 0]);
+});
 
 test("a replica's silence counts from the end of its own fault", () => {
   const countFindings = (faultEnd) =>
