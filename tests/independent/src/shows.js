@@ -165,7 +165,8 @@ class Show {
 
   async #join(viewer, slot, token, client = this.context.playerClient, options = {}) {
     this.#holders.set(slot, "joining");
-    const request = client.join(token, { subscribe: true, ...options });
+    // A slow join would report the executor as unreachable, which pauses the timeouts of presence.
+    const request = client.join(token, { subscribe: true, autoRevoke: false, ...options });
     if ((await this.#recordRequest(`join_${viewer}`, request)) !== "ok") return;
     const closesAtEnd = ["steady", "successor"].includes(viewer);
     const handle = this.#observeHandle(await request, { viewer, slot, closesAtEnd });
