@@ -1,7 +1,7 @@
 /** One network namespace per host behind a bridge, so that a fault drops real packets, datagrams too. */
 import { execFileSync } from "node:child_process";
 
-const SUBNET = "10.77.0";
+const SUBNET = "10.91.0";
 /** The recorder's own namespace, from which the recorded clients connect. */
 export const CLIENT_HOST = { name: "client", role: "client", ip: `${SUBNET}.254` };
 
