@@ -7,8 +7,12 @@ the TypeScript SDK, the HTTP API and the command line.
 npm ci && npm run independent-check -- --duration 300 --seed 1           # 5,000 background matches
 npm run independent-check -- --matches 40000 --executors 8 --dir peak    # Peak load; keeps the history
 npm run independent-check -- --matches 100 --tables 24                   # Also cuts executors from each other
+npm run independent-check -- --deployment --executors 6 --tables 18 --matches 300 \
+  --upgrade-to target/releases/next/debug/leasehold                      # As root, after scripts/build-upgrade-releases next
 npm run independent-check -- --check peak/history.jsonl                  # Checks a history again
 ```
+
+The sections up to [Release 0.2.0](#release-020) describe the check without `--deployment`, and its runs on earlier releases.
 
 ## Promises
 
@@ -408,3 +412,109 @@ starts, the name has an outcome, or 10 blocks have passed. It may be unlocked ea
 row expired. The history of seed 336 on `7158984` now fails only `P4 recovery time`. Seeds 336 and 353 started before the correction, and their histories
 were checked again with it.
 None of their reads showed a reservation. Six reads in seeds 336 and 349 showed no lock after an expiry with `reassign`, each after the owner's revoke or close.
+
+## Release 0.2.0
+
+`--deployment` adds what this release promises. Its author wrote none of the product, and wrote the workloads and checks from the manual and the SDK's
+interface. The source was read only to inject bugs and to trace a finding.
+
+### What the brief and the manual promise
+
+| Promise | Source | Check |
+|---|---|---|
+| `applied`, then one outcome. Committed state is never lost. A rollback goes to the last checkpoint, and clients are told. | Brief, P1 | The four `P1` checks, `show outcomes` |
+| One writer per record. Direct writes and zombie commits are refused. | Brief, P2 | The two `P2` checks |
+| Readers see whole checkpoints, which only move forward. | Brief, P3 | The two `P3` checks, on voters, the replica and the archives |
+| A silent executor's records are writable within 15 s, also in a revert storm and without datagrams. | Brief, P4 | `P4 recovery time` |
+| A backlog, an election or an outage reverts no healthy match. | Brief, P5 | `P5 healthy reverts` |
+| One executor's failure rolls nothing back while a standby is attached. | P6 | `P6 standbys` |
+| 800 writes per block of 400 ms. | Brief | `budget` |
+| Items and money are never duplicated or lost. | Brief, payments, keys | `conservation`, `payments`, `changing keys`, `joins`, `temporary records`, `bursts` |
+| A rolling upgrade reverts nothing and stops no match, and installed clients keep working. A node can go back until `finalize`, which names the old voters. The old binary then refuses to start. | P7, operations | `P7 upgrade`. All clients and the load stay on the old release. A pause may last 6 s. |
+| A consumer gets every change once, in order and in whole blocks, from either archive, also one that lost its disk. Without a height it first gets the settled view. A key's history has the same changes. | P8, history | `P8 order` |
+| A copy equals the ledger in every unlocked record, and names each lock's lineage. | History | `P8 copies` |
+| A copy shows one whole checkpoint per delegation. | History | `P8 whole checkpoints`: a market's money and items after every block |
+| No change names a private record. | History | `P8 privacy` |
+| A subscriber gets every update in order, or `updates_dropped` or `rolled_back`, on an executor and on a relay. | P9, subscriptions | `P9 subscribers` |
+| A recording has every committed transaction and no other, or marks a hole, which only an executor's death causes. | P9, recordings | `P9 recordings`: live, after the match, and again after all wipes |
+| A delayed token shows only committed states of that age, opens nothing on an executor, and reads no private record. | P9, subscriptions | `P9 delayed tokens` |
+| A slot's presence alternates and is true within 5 s. Observers get none. A failover disconnects nobody. | Presence | `presence`, with 1 s for the delivery |
+| A message reaches only its recipients, at most once, in order with the updates, and needs `maySend`. | Presence | `messages` |
+| A reset ends the old tokens for good and runs once. A renewed token outlives the first. An input that `maxQueueDelayMs` refuses has no effect. | Delegations | `seats`, `show outcomes` |
+| A program's upgrade runs once, between two calls, and changes nothing if it traps. | Programs | `program replacement` |
+| An executor that returns within `recovery_timeout` loses nothing, and a recovery overwrites no write. | Delegations | `recovery timeouts`, `recoveries` |
+| A standby is in another zone, so a lost zone reverts no protected match. | Placement | `zones` |
+| Records on disk stay intact and linearizable through kills, old and empty disks, and a lost store. | Operations | `imported records`, `agreement`, `corrupt files` |
+| A backup has the agreed state of its height. A restore has those records, repeats no number, and refuses the old chain's clients and heights. | Operations | `backups` |
+
+These promises are not checked here:
+
+| Promise | Why, or where else |
+|---|---|
+| The peak of 40,000 matches, the latencies, and P9's "no audience delays a player" | They need a machine to themselves. `bench` measures them. |
+| Power loss, clock jumps | A killed process keeps its unsynced writes. The simulator has both. |
+| 7 days of retention, and the byte limits of history and recordings | A run lasts 15 minutes. |
+| The PostgreSQL sink, proxies, quotas, regions, Kubernetes, `manage`, the upgrade from 0.1.0 | They have their own tests. |
+| The Rust, C, C# and Python SDKs | Only through the commands and the load. All share one core with TypeScript. |
+| A filtered token's recording, a recording with added keys, a program's presence handlers and messages, a slow spectator | No workload has them. |
+
+### Method
+
+`leasehold init` generates five voters, a replica, two archives, two relays and the executors, in three zones, with TLS and 200,000 imported records. Each node has its own network
+namespace, and nftables drops packets, so a cut takes datagrams too. The proxies of the earlier check forward no datagram, so that one always runs with the probes blocked. It alone has congested links, so a release needs both.
+
+Three phases each have concurrent faults of the voters, the executors, the archives and the relays, while all datagrams are dropped for 10 s at a time. After each, one zone is killed
+and wiped, paused, or disconnected, for 17 s. Twice all nodes are killed at once, and two voters and an archive return with empty or old disks. Half of the nodes are upgraded after the first phase, so the
+second runs on both releases. The rest follow, with `finalize`. Two backups are taken under load, and the one of a past height is restored at the end.
+
+All earlier workloads run too, except the impaired routes. The new ones are `shows.js`, `feeds.js`, `replacements.js` and `cold-records.js`. `test/deployment-checks.test.js` alters a valid history in about 90 ways.
+
+### Injected bugs
+
+One debug build of `87d9b86c` had all of them behind an environment variable. Four runs of seed 5, with 50 background matches, each enabled several.
+
+| Promise | Bug | Failed check |
+|---|---|---|
+| P1 | `committed` covers one transaction too many. | `P1 outcomes`, `P1 durability`, `show outcomes` |
+| P2 | The ledger accepts direct writes to some delegated records. | `P2 single writer` |
+| P3 | A default read is local. | `P3 freshness`, `imported records` |
+| P3 | A read is answered one log entry early. | **None** |
+| P4 | Leases expire 30 blocks late. | `P4 recovery time` |
+| P5 | A renewal gives a third of the TTL. | `P5 healthy reverts` |
+| P6 | The ledger promotes no standby. | `P6 standbys`, `zones` |
+| P7 | A drained executor exits at once. | `P7 upgrade`, `drains` |
+| P8 | An archive loses one change of each page that it copies. | `P8 order` |
+| P8 | A settlement omits deleted records. | `P8 copies` |
+| P8 | The settled view has private records. | `P8 privacy` |
+| P9 | A relay gives all delayed tokens the shortest delay. | `P9 delayed tokens` |
+| P9 | A relay reports no rollback. | `P9 subscribers` |
+| P9 | Missed updates arrive without their changes. | `P9 subscribers` |
+| Messages | A message reaches every slot. | `messages` |
+| Seats | A reset keeps the holder's channel. | `seats` |
+| Presence | A slot whose connection has closed stays connected. | At first **none**; `presence` once half of the silent players also lost their connections |
+
+The early read is probably stale for only milliseconds, and the recorder's event loop lagged by more. The simulator has that bug as `read-before-publication`.
+
+### Runs before the last fixes
+
+On `87d9b86c`, at a load average of 150 to 500 on 32 cores. The times are those of the three phases.
+
+| Seed | Run | Median matches | Faults and restarts | Committed on tables | Changes | Shows | Longest lock (P4) | Longest pause (P7) | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 30 s, no upgrade | 204 | 18 | 8,347 | 17,438 | 20 | 6.3 s | | Mistakes 1 and 2 |
+| 2 | 240 s | 420 | 93 | 45,839 | 57,043 | 112 | 6.5 s | 0.7 s | Passed |
+| 3 | 360 s | 222 | 120 | 61,102 | 82,300 | 169 | 7.1 s | 1.5 s | **Bug 378**; mistake 3 |
+| 6 | 240 s, full blocks | 5,082 | 79 | 41,370 | 64,501 | 136 | 6.9 s | 2.6 s | Mistake 4 |
+| 4 | 300 s without `--deployment` | 278 | 37 | 39,036 | | | 8.5 s | | Passed |
+
+**Bug 378.** Each failover or move restarts the 5 s of a player that is already silent. During the upgrade, two disconnects took 7.2 s and 8.8 s. `presence/moves-delay-disconnect` reproduces it.
+While the bug is open, `presence` restarts its limit at a move, and the summary counts those cases as `delayedDisconnectCount`.
+
+The mistakes in the check:
+
+1. `P6 standbys` looked for the standby's fault only up to the block before the expiry. When all nodes are killed, that block precedes the fault. It now looks up to the expiry.
+2. `backups` expected no lock after a restore, but the ledger continues the delegations that have `reassign`.
+3. `presence` lacked the documented pauses. A disconnect took 12.7 s across an election, which fits 2 s of throttled output after it and a restarted timeout. That cause is inferred, since no metric shows the throttling.
+   The limit now restarts 2 s after any two blocks that are over 1 s apart.
+4. Five disconnects took up to 14 s on a full ledger. The first guesses were the dropped datagrams, which a case refuted, and throttling, which a traced build refuted. In each of those shows a join had taken over 3 s,
+   after which a player reports its executor, and a report pauses the timeouts for 12 s. The manual has that exception. The players now join without `autoRevoke`, and the limit is unchanged.
