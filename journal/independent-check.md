@@ -505,6 +505,7 @@ On `87d9b86c`, at a load average of 150 to 500 on 32 cores. The times are those 
 | 2 | 240 s | 420 | 93 | 45,839 | 57,043 | 112 | 6.5 s | 0.7 s | Passed |
 | 3 | 360 s | 222 | 120 | 61,102 | 82,300 | 169 | 7.1 s | 1.5 s | **Bug 378**; mistake 3 |
 | 6 | 240 s, full blocks | 5,082 | 79 | 41,370 | 64,501 | 136 | 6.9 s | 2.6 s | Mistake 4 |
+| 6 | The same after its correction, no upgrade | 5,099 | 66 | 38,251 | 54,573 | 112 | 6.5 s | | Passed |
 | 4 | 300 s without `--deployment` | 278 | 37 | 39,036 | | | 8.5 s | | Passed |
 
 **Bug 378.** Each failover or move restarts the 5 s of a player that is already silent. During the upgrade, two disconnects took 7.2 s and 8.8 s. `presence/moves-delay-disconnect` reproduces it.
