@@ -48,8 +48,8 @@ pub struct FailoverHistory {
     /// When each executor first asked to continue a group's epoch without its partner.
     request_times: BTreeMap<(ProcessIndex, GroupId, GroupEpoch), (Time, GroupAction)>,
     protections: BTreeMap<DelegationNumber, Protection>,
-    /// The messages between two executors that a fault has delayed beyond the timeout of a stream,
-    /// each with the delayed executor and its peer.
+    /// The messages between two executors that a delay or a pause has held beyond the timeout of a
+    /// stream, each with the delayed executor and its peer.
     stream_delays: Vec<([ProcessIndex; 2], Range<Time>)>,
     /// When a process was last seen to hold each lease.
     pub holding_times: BTreeMap<LeaseId, Time>,

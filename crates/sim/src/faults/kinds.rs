@@ -119,6 +119,9 @@ impl Faults {
         // A pause that starts at the instant of a resume continues the previous one.
         let previous = self.pauses.get(&index).filter(|it| it.end == now);
         self.pauses.insert(index, previous.map_or(now, |it| it.start)..now);
+        for peer in EXECUTORS.filter(|&peer| EXECUTORS.contains(&index) && peer != index) {
+            world.context.checker.failovers.record_stream_delay([index, peer], now..self.end_time);
+        }
         self.add_undo(Undo::Resume(index))
     }
 
