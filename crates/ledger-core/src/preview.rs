@@ -8,12 +8,17 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use leasehold_ledger_state::{BlockPrefix, ReadSet, State};
-use leasehold_protocol::StateHash;
 use leasehold_protocol::wire::{decode_value, encode_value};
+use leasehold_protocol::{Checkpoint, StateHash};
 use serde::{Deserialize, Serialize};
 
 use crate::Output;
 use crate::prefetch::create_prefetches;
+
+/// Previews send a block's bytes a second time, which pays only if they are slow to execute. These
+/// are the bytes that each kind of work is worth, at about 50 per microsecond.
+const BYTES_PER_MODELED_CHECKPOINT: usize = 512;
+const BYTES_PER_KEY_CHANGE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Preview {
@@ -27,6 +32,14 @@ impl Preview {
     pub fn encode(&self) -> Bytes {
         encode_value(self).into()
     }
+}
+
+/// Returns the bytes of previews that the execution time of `checkpoint` justifies.
+pub(crate) fn compute_preview_allowance(checkpoint: &Checkpoint) -> usize {
+    let key_change_count = (checkpoint.key_changes.as_ref())
+        .map_or(0, |changes| changes.removed.len() + changes.inserted.len());
+    usize::from(checkpoint.model.is_some()) * BYTES_PER_MODELED_CHECKPOINT
+        + key_change_count * BYTES_PER_KEY_CHANGE
 }
 
 /// Ignores transactions that continue neither `parent` nor `prefix`.

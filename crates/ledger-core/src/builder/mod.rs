@@ -35,15 +35,12 @@ pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;
 
 use crate::prefetch::Ticket;
-use crate::preview::Preview;
+use crate::preview::{Preview, compute_preview_allowance};
 use crate::{BlockRecord, Class, Command, ConnectionId, PerClass, View};
 
 /// The usual time from opening a block until its seal. It covers the execution of the queued
 /// transactions, a round trip between sites, and the encoding of a whole block by one executor.
 pub(crate) const OPEN_DURATION: Duration = Duration::from_millis(160);
-/// Previews send a block's bytes a second time. That pays only if they are slow to execute: if
-/// its commits have at most this many per checkpoint that a model decodes.
-const MAX_PREVIEW_BYTES_PER_CHECKPOINT: usize = 512;
 /// Existing delegations end over minutes, so admission does not reopen sooner.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The weight of the latest block in `Builder::average_writes`.
@@ -84,7 +81,8 @@ pub(crate) struct OpenBlock {
     spent_credits: BTreeMap<LeaseId, u32>,
     /// False if an expiry is due, whose reassignments precede the commits.
     takes_early_commits: bool,
-    modeled_checkpoint_count: usize,
+    /// The block gets previews while `commit_bytes` is less.
+    preview_allowance: usize,
     commit_bytes: usize,
     /// The commits with checkpoints, and how many writes bundles have saved on them.
     commit_count: u32,
@@ -111,8 +109,7 @@ impl OpenBlock {
     pub fn take_preview(&mut self, parent_hash: StateHash) -> Option<Preview> {
         let first_index = self.previewed_count;
         let transactions = self.pending.get_transactions()[first_index..].to_vec();
-        let max_bytes = self.modeled_checkpoint_count * MAX_PREVIEW_BYTES_PER_CHECKPOINT;
-        if transactions.is_empty() || self.commit_bytes >= max_bytes {
+        if transactions.is_empty() || self.commit_bytes >= self.preview_allowance {
             return None;
         }
         self.previewed_count += transactions.len();
@@ -125,8 +122,8 @@ impl OpenBlock {
         let transactions: Vec<_> = commits.iter().map(|commit| &commit.transaction).collect();
         for signed in &transactions {
             if let Body::Commit(commit) = &signed.transaction.body {
-                let modeled = commit.checkpoints.iter().filter(|it| it.model.is_some());
-                self.modeled_checkpoint_count += modeled.count();
+                self.preview_allowance +=
+                    commit.checkpoints.iter().map(compute_preview_allowance).sum::<usize>();
                 self.commit_bytes += signed.encoding.len();
             }
         }
@@ -315,7 +312,7 @@ impl Builder {
             renewed_leases: BTreeSet::new(),
             spent_credits: BTreeMap::new(),
             takes_early_commits: expiry_count == 0,
-            modeled_checkpoint_count: 0,
+            preview_allowance: 0,
             commit_bytes: 0,
             commit_count: 0,
             saved_writes: 0,

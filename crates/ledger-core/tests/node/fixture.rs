@@ -273,6 +273,10 @@ impl Node {
     }
 
     pub fn sign_commit(&mut self, lease: LeaseId) -> Bytes {
+        self.sign_checkpoints(lease, Vec::new())
+    }
+
+    pub fn sign_checkpoints(&mut self, lease: LeaseId, checkpoints: Vec<Checkpoint>) -> Bytes {
         let reference_height = self.get_view().get_height();
         let commit = Commit {
             lease,
@@ -281,7 +285,7 @@ impl Node {
             intake_limit: 0,
             commit_lag_ms: 0,
             confirms_allowances: false,
-            checkpoints: Vec::new(),
+            checkpoints,
             utilization_percent: 0,
         };
         self.sign_body(EXECUTOR, Body::Commit(commit))

@@ -9,6 +9,7 @@ mod leases;
 mod liveness;
 mod metering;
 mod prefetching;
+mod previews;
 mod probes;
 mod refusals;
 mod scheduling;

@@ -15,7 +15,7 @@ fn flood_writes(node: &mut Node, principal: usize, count: u32) {
     (0..count).for_each(|_| node.submit_body(principal, create_write("flood", b"1")));
 }
 
-fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
+pub fn report_demand(node: &mut Node, urgent_writes: u64, round_writes: u64) {
     node.send_request(EXECUTOR, LedgerRequest::Demand(create_demand(urgent_writes, round_writes)));
 }
 
