@@ -108,6 +108,19 @@ fn counts_a_late_revert_unless_the_ledger_had_no_quorum() {
 }
 
 #[test]
+fn counts_a_long_drain_as_a_late_revert_only_if_it_reverted_or_stalled_a_match() {
+    for (revert_count, pause_s, expected) in [(0, 1, 0.0), (1, 1, 1.0), (0, 16, 1.0)] {
+        let mut partial = Partial::default();
+        let effects = partial.get_interruption_mut(EXECUTOR, 10 * SECOND);
+        effects.latest_refused_probe_at = Some(26 * SECOND);
+        effects.reverted_delegations = revert_count;
+        effects.samples.record(Metric::Pause, pause_s * SECOND);
+        let faults = [create_fault(Action::Drain, 10.0, 30.0)];
+        assert_eq!(measure(partial, &faults, ["violations"]), [expected]);
+    }
+}
+
+#[test]
 fn counts_a_lock_that_outlasts_its_fault_unless_the_delegation_continued() {
     let mut partial = create_partial_with_revert();
     let faults = [create_fault(Action::Kill, 10.0, 4.0)];

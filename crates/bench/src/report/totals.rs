@@ -141,7 +141,12 @@ impl Totals {
                 self.worst_commit_lag.max(fault.start.saturating_sub(applied_at));
         }
         let locked = exclusions.measure_lock(fault, effects);
-        let is_late = locked > REVERT_DEADLINE;
+        // P4 bounds the locks of an executor that stops responding. One that serves its matches
+        // throughout a drain hands them over at the rate that the budget allows.
+        let is_served = fault.action == Action::Drain
+            && effects.reverted_delegations == 0
+            && effects.samples.get_maximum(Metric::Pause) < REVERT_DEADLINE;
+        let is_late = locked > REVERT_DEADLINE && !is_served;
         if is_late {
             let message = format!(
                 "records were still delegated {:.1} s after {:?} of {:?}",
