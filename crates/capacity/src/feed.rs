@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::net::{SocketAddr, TcpListener};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -13,8 +14,8 @@ use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use leasehold_client::{Client, Transaction};
 use leasehold_cluster::{Cluster, ClusterOptions, NodeId};
-use leasehold_protocol::Height;
 use leasehold_protocol::import::ImportWriter;
+use leasehold_protocol::{Budget, Height};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -23,8 +24,8 @@ use crate::probe::ServerProcess;
 
 const PREFIX: &str = "item/";
 const TRANSACTION_CHANGES: usize = 1000;
-/// Enough to fill every block.
-const CONCURRENT_WRITES: usize = 64;
+/// One transaction in flight for this many writes per second fills every block.
+const BUDGET_PER_CONCURRENT_WRITE: u32 = 32;
 const ROUND_COUNT: usize = 3;
 const HISTORY_SAMPLE_COUNT: usize = 5000;
 /// Follows all other changes in etcd.
@@ -38,6 +39,12 @@ pub struct FeedOptions {
     /// The writes of random records that a consumer catches up with, in thousands.
     #[arg(long, default_value_t = 2000)]
     transactions: u64,
+    /// Further such writes, which only the ledger gets, so that a key's history has more to search.
+    #[arg(long, default_value_t = 0)]
+    earlier_transactions: u64,
+    /// The ledger's budget. At the default, 100,000 transactions take 20 minutes.
+    #[arg(long, default_value_t = Budget::default().writes_per_s, value_parser = clap::value_parser!(u32).range(1..))]
+    writes_per_s: u32,
     /// The cores that a server and its consumer share, as for `taskset`.
     #[arg(long, default_value = "2-3")]
     cores: String,
@@ -61,13 +68,16 @@ impl FeedOptions {
             writer.write_record(&format_key(index), &rand::random::<[u8; 64]>())?;
         }
         writer.finish()?.flush()?;
-        let options = ClusterOptions::new(binary, directory.path());
+        let mut options = ClusterOptions::new(binary, directory.path());
+        options.parameters.budget.writes_per_s = self.writes_per_s;
         let cluster =
             Cluster::start(ClusterOptions { archive_count: 1, import: Some(import), ..options })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _context = runtime.enter();
         let client = Client::new(&cluster.get_profile())?.with_timeout(Duration::from_secs(600));
-        let heights = runtime.block_on(self.write_ledger(&client))?;
+        let earlier_range = self.transactions..self.transactions + self.earlier_transactions;
+        runtime.block_on(self.write_ledger(&client, earlier_range))?;
+        let heights = runtime.block_on(self.write_ledger(&client, 0..self.transactions))?;
         let (etcd, address) = self.write_etcd(directory.path())?;
         for round in 0..ROUND_COUNT {
             let rate = self.measure_sink(binary, &cluster, round)?;
@@ -101,14 +111,19 @@ impl FeedOptions {
     }
 
     /// Returns the heights before and after the writes.
-    async fn write_ledger(&self, client: &Client) -> Result<(Height, Height)> {
+    async fn write_ledger(
+        &self,
+        client: &Client,
+        transactions: Range<u64>,
+    ) -> Result<(Height, Height)> {
         let first_height = client.get_height().await?;
         let write_changes = |transaction| {
             let put = |all: Transaction, (key, value)| all.put(key, value);
             client.write(self.create_changes(transaction).fold(Transaction::new(), put))
         };
-        let writes = stream::iter(0..self.transactions).map(write_changes);
-        writes.buffer_unordered(CONCURRENT_WRITES).try_collect::<Vec<_>>().await?;
+        let writes = stream::iter(transactions).map(write_changes);
+        let concurrency = self.writes_per_s.div_ceil(BUDGET_PER_CONCURRENT_WRITE) as usize;
+        writes.buffer_unordered(concurrency).try_collect::<Vec<_>>().await?;
         Ok((first_height, client.get_height().await?))
     }
 
