@@ -208,6 +208,8 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
     const READ_US: f64 = 15.0;
     const SIGNED_WRITE_US: f64 = 60.0;
     const BUDGET_US_PER_S: f64 = 500_000.0;
+    /// An executor's fault causes work for all of its matches at once, however rarely they tick.
+    const MAX_MATCH_COUNT: f64 = 20_000.0;
 
     let sum_counts = |action| scenario.list_events(action).map(|e| f64::from(e.count)).sum::<f64>();
     let mut total_us = (scenario.readers.reads_per_s + sum_counts(Action::AddReads)) * READ_US
@@ -242,7 +244,8 @@ pub fn estimate_shard_count(scenario: &Scenario) -> u32 {
         total_us += ticks_per_s
             * (tick_us + update_count * update_us + candidate_count * CANDIDATE_US + shape_us);
     }
-    (total_us / BUDGET_US_PER_S).ceil().max(1.0) as u32
+    let match_count: f64 = scenario.match_groups.iter().map(|group| f64::from(group.count)).sum();
+    (total_us / BUDGET_US_PER_S).max(match_count / MAX_MATCH_COUNT).ceil().max(1.0) as u32
 }
 
 #[cfg(test)]

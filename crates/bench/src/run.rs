@@ -102,11 +102,15 @@ impl Drop for PendingWork<'_> {
     }
 }
 
-/// A panic ends the run anyway, so poisoning needs no handling.
 pub fn format_generator_name(shard: u32) -> String {
     format!("generator-{shard}")
 }
 
+pub fn format_spectators_name(index: usize) -> String {
+    format!("spectators-{index}")
+}
+
+/// A panic ends the run anyway, so poisoning needs no handling.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -193,7 +197,7 @@ impl Run {
             });
             let mut threads = Vec::new();
             for (index, ranks) in audience::divide_spectators(self).into_iter().enumerate() {
-                threads.push(self.spawn_thread(scope, format!("spectators-{index}"), move || {
+                threads.push(self.spawn_thread(scope, format_spectators_name(index), move || {
                     create_runtime()?.block_on(audience::run_spectators(self, ranks))
                 }));
             }

@@ -1,5 +1,6 @@
 //! Follows matches from an executor's fault until they can apply a transaction again.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const SAMPLING_PERIOD: Nanos = 10 * SECOND;
 const KEY_RESOLUTION: Nanos = SECOND / 4;
 /// A refusal takes a block, so this only guards against a busy loop.
 const PROBE_DELAY: Duration = Duration::from_millis(5);
+/// Visiting 12,000 watched matches at once would delay the load by 30 ms.
+const MAX_VISITS_PER_INTERVAL: usize = 128;
 
 #[derive(Default)]
 pub struct FaultTracker {
@@ -35,10 +38,16 @@ pub struct FaultTracker {
     /// When the present sampling period ends, and the matches that may still be sampled in it.
     sampling: (Nanos, u32),
     /// Interrupted matches whose ticks may not provide the ack that ends an interruption.
-    watched_matches: Vec<MatchId>,
+    watched_matches: VecDeque<MatchId>,
+    /// How many of the first `watched_matches` the present scan has not visited.
+    unvisited_count: usize,
 }
 
 impl FaultTracker {
+    pub fn restart_scan(&mut self) {
+        self.unvisited_count = self.watched_matches.len();
+    }
+
     pub fn find_active_fault(&self, executor: &str) -> Option<usize> {
         self.active_faults.get(executor).copied()
     }
@@ -185,7 +194,7 @@ impl Generator<'_> {
             longest_pause: 0,
         });
         if is_sampled || group.get_sends_per_s() * to_seconds(WATERMARK_INTERVAL) < 1.0 {
-            self.faults.watched_matches.push(id);
+            self.faults.watched_matches.push_back(id);
         }
         if is_sampled {
             self.send_probe(id);
@@ -283,7 +292,9 @@ impl Generator<'_> {
 
     /// Ends an interruption when the match can apply again, however far away its next tick is.
     pub(super) fn continue_silent_matches(&mut self) {
-        for id in std::mem::take(&mut self.faults.watched_matches) {
+        let visit_count = self.faults.unvisited_count.min(MAX_VISITS_PER_INTERVAL);
+        self.faults.unvisited_count -= visit_count;
+        for id in Vec::from_iter(self.faults.watched_matches.drain(..visit_count)) {
             let Some(game) = self.matches.get(&id).filter(|game| game.interruption.is_some())
             else {
                 continue;
@@ -296,7 +307,7 @@ impl Generator<'_> {
                 Some(_) => self.send_empty_transaction(id),
                 None => {}
             }
-            self.faults.watched_matches.push(id);
+            self.faults.watched_matches.push_back(id);
         }
     }
 

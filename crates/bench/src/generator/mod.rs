@@ -203,6 +203,7 @@ impl<'a> Generator<'a> {
             self.next_watermark_at = self.now + WATERMARK_INTERVAL;
             self.advance_phase();
         }
+        self.continue_silent_matches();
         self.output.send_batch_if_due(self.now);
     }
 
@@ -213,7 +214,7 @@ impl<'a> Generator<'a> {
         self.update_audiences();
         self.record_event(Event::Watermark { oldest_request_at });
         self.output.send_statistics(self.now);
-        self.continue_silent_matches();
+        self.faults.restart_scan();
         let window = &self.run.plan.timeline.window;
         if self.pending_work.is_some() && oldest_request_at >= window.end {
             let is_pending = |game: &Match| {

@@ -33,7 +33,7 @@ pub struct CoreAssignment {
 }
 
 impl CoreAssignment {
-    /// `groups` are in the order of their priority, with the generators first. The slowest thread of
+    /// `groups` are in the order of their priority, with the load's threads first. The slowest thread of
     /// a group sets its tail latency, so either all of a group get a core or none.
     pub fn new(groups: Vec<Vec<Thread>>, mut cores: Vec<usize>) -> Option<Self> {
         if groups.first()?.len() < MIN_GENERATOR_COUNT {

@@ -21,11 +21,14 @@ use leasehold_protocol::{Permission, SigningKey};
 
 use self::dedicated_cores::{CoreAssignment, MIN_GENERATOR_COUNT, Thread};
 use self::upgrade::Upgrade;
+use crate::audience::divide_spectators;
 use crate::clock::{Clock, SECOND};
 use crate::memory::prefault_memory;
 use crate::plan::{Plan, estimate_shard_count};
 use crate::report::Report;
-use crate::run::{Environment, Run, RunOptions, Signers, format_generator_name, lock};
+use crate::run::{
+    Environment, Run, RunOptions, Signers, format_generator_name, format_spectators_name, lock,
+};
 use crate::scenario::{Action, Scenario, ScenarioEvent, Target};
 
 const KEY_PREFIX: &str = "bench/";
@@ -143,7 +146,8 @@ fn execute_run(
         });
         let monitor = run.spawn_thread(scope, "exits".into(), || monitor_exits(run, cluster));
         let affinity = run.spawn_thread(scope, "affinity".into(), || {
-            let nodes: Vec<_> = cluster.list_ledgers().chain(unpinned_executors).collect();
+            let others = cluster.list_ledgers().chain(cluster.list_relays());
+            let nodes: Vec<_> = others.chain(unpinned_executors).collect();
             if let Some(assignment) = assignment {
                 assignment.enforce(run, cluster, &nodes);
             }
@@ -156,8 +160,9 @@ fn execute_run(
 
 fn assign_cores(run: &Run, cluster: &Cluster, executors: &[NodeId]) -> Option<CoreAssignment> {
     let generators = run.environment.shards.clone().map(format_generator_name);
+    let spectators = (0..divide_spectators(run).len()).map(format_spectators_name);
     let mut groups = vec![
-        generators.map(Thread::Named).collect(),
+        generators.chain(spectators).map(Thread::Named).collect(),
         executors.iter().copied().map(Thread::EventLoop).collect(),
     ];
     if select_proxies(&run.plan).client_to_executor {
