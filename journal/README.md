@@ -12,7 +12,7 @@ Its numbers describe the commit that it names. The [manual](../docs/README.md) d
 - [Long runs since `310bec8`](long-runs.md)
 - [The runs of release `a4b9bbc`](runs-of-a4b9bbc.md)
 - [What the fixes since `310bec8` cost](cost-of-fixes.md)
-- [The peak on 29 machines](separate-machines.md)
+- [Runs on separate machines](separate-machines.md)
 - [The peak on about 1,000 machines](thousand-machines.md)
 - [The time of every operation](operation-times.md)
 - [Millisecond tails when the benchmark fills the machine](busy-cores.md)

@@ -110,7 +110,7 @@ Read or seen once, without a case.
 - After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.
 - `program` passes two runs of three ([program speed](program-speed.md#three-full-runs)).
-- On separate machines, 92,763 of 100,000 matches start within 75 s, at a lag of 9.8 s, and 40,000 recorded ones on 960 executors have 1.6 s ([separate machines](separate-machines.md)).
+- On [separate machines](separate-machines.md#everything-on-and-a-million-players-in-three-zones), `live-game` needs 16 executors instead of 8, and `distributed/million-players` has a lag of 19.3 s against 18.2 s. That needs cheaper commits, starts and changes of standbys.
 - With random bytes at random offsets, executors use 12% more processor time than on `a4b9bbc`, for several small [causes](apply-path.md#random-offsets-against-a4b9bbc).
 - An executor that has a model does not get another's better one. A checkpoint that fits a template can exceed its plain delta until an audit notices ([checkpoint bytes](checkpoint-bytes.md#falling-back)).
 - On one machine with 960 executors, the lag of 100,000 matches is 17% above its floor, with full blocks ([start rate](start-rate.md)).
@@ -142,7 +142,7 @@ Read or seen once, without a case.
 
 ## Not measured
 
-- On `5f0cb22`: `failover`, `fleet`, `live-game`, `one-core`, `per-player`, `program-players`, `single-update`, `storm`, `trace-struct`, a soak, more than 78,000 simulator runs, and any run on separate machines.
+- On `5f0cb22`: `failover`, `fleet`, `live-game`, `one-core`, `per-player`, `program-players`, `single-update`, `storm`, `trace-struct`, a soak, and more than 78,000 simulator runs.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.

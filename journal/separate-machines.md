@@ -1,6 +1,6 @@
-# The peak on 29 machines
+# Runs on separate machines
 
-Five ledger machines of 8 cores, 8 executor machines of 2 cores and 16 generator machines of 4 cores, all virtual, with TLS.
+The first runs had five ledger machines of 8 cores, 8 executor machines of 2 cores and 16 generator machines of 4 cores, all virtual, with TLS.
 Their traffic passes through tunnels that use their own cores. `docs/performance.md` has the current figures.
 
 ## The first runs
@@ -177,6 +177,7 @@ The scenario is `live-game` with its limits and faults. Each executor has its ow
 |---|---|---|---|---|---|---|---|---|
 | `87d9b86c` | 8, on 6 cores each | **1.05 s** | **1.55 s** | **1.87 s** | 0.57 s | **2.32 s** | 99.60% | 1,524 ms |
 | `87d9b86c` | 16, on 4 cores each | 0.86 s | 1.11 s | 0.83 s | 0.49 s | **1.22 s** | 99.97% | 86 ms |
+| `e74e29bd`, **passed** | 16, on 4 cores each | 0.88 s | 1.19 s | 0.81 s | 0.50 s | 0.70 s | 99.97% | 104 ms |
 
 **Eight executors are too few with TLS on these machines.** Each receives 170 MB/s and sends 90 MB/s, and its event loop used 0.8 to 0.9 cores before the first fault, of which 0.2 were in the kernel. The hosts withheld up to 2 cores of a machine.
 After a fault the survivors refused 128,000 ticks as `overloaded`, and up to 20% of the checkpoints missed their seal. The ledger was not the limit: a voter used about 2 of 8 cores, and the leader sent 55 MB/s.
@@ -187,20 +188,30 @@ and at the same time another with 4,200 and 5,400 reported 54%. So rebalancing l
 
 **The pause of 1.22 s** is not from an injected fault: those paused matches for at most 0.27 s (kill), 0.09 s (drain) and 0.67 s (isolation). It fell into the warm-up, which `longest_pause_s` includes.
 The host of one standby withheld 2.0 to 2.5 of its 4 cores at that time. That standby heard nothing from one primary, and took over its 682 matches.
+Nothing was changed for that, so the third run passed because no host starved an executor as much. It has previews of commits that change keys, which did not shorten the joins here.
+
+The scenario's own 8 executors were not run again. In all three runs a voter held 7.0 to 7.5 GiB, which in the first was flat from the warm-up on.
 
 ### A million players
 
 `distributed/million-players`, with 50 executors on each of 20 machines. Zone a has the leader, another voter and 350 executors. It is cut off silently, loses its processes a second later, and returns after 25 s.
-The voters' unsynced writes survive. The 20 million records take 4 minutes to write, and 6.7 GiB of a voter's disk. All matches had started after 160 s.
+The voters' unsynced writes survive. The 20 million records take 4 minutes to write, and 6.7 GiB of a voter's disk. In the valid runs, all matches had started after about 160 s.
 
 | Code | Cores per executor machine | p99 lag (18.2 s) | Each second's p99 before the fault | Worst lag | Reverts, and those with a standby | Writable, resumed | Needless standby changes |
 |---|---|---|---|---|---|---|---|
 | `87d9b86c` | 4 | **19.4 s** | 18.2 to 18.7 s | 40.5 s | 62,817 and 0 | 8.8 s, 14.8 s | 107 |
+| `fa9494ec`, **invalid**: 11 of 12 shards | 6 | 18.5 s | About 17 s | 32.6 s | 58,662 and 0 | 9.4 s, 15.5 s | 142 |
+| `fa9494ec` | 6 | **19.3 s** | 18.7 to 19.3 s | 33.7 s | 64,069 and 0 | 7.9 s, 12.4 s | 29 |
 
-The run is valid, and has no violation and no healthy revert in 8.6 million reads, 100 million final records and 1,193 blocks. A voter had at most 5.7 GiB. The worst lag is [bug 377](bugs/bug-377-failover-postpones-checkpoint.md).
-Of the first 100 needless changes, all involve one machine whose host withheld 1.6 of its 4 cores.
+No run has a violation or a healthy revert. Each valid one checked 8.6 million reads, 100 million final records and all blocks, and its matches with a standby were protected for 99% of the time. A voter had at most 5.8 GiB.
+The worst lag is [bug 377](bugs/bug-377-failover-postpones-checkpoint.md). In the first run, the first 100 needless changes all involve one machine whose host withheld 1.6 of its 4 cores.
 
-**The leader's link is not the limit.** The leader sent 32 MB/s and used 1.3 cores, and before the fault the blocks were full and 0.40 s apart. So replicas and archives still follow the leader. The budget is the limit:
+In the second, one generator finished its records 0.4 s after the start time, which had allowed 275 s. So it had only 184,000 matches, and its lag does not count. The third allowed 330 s.
+Before that one's fault, the leader's host withheld 2.5 of its 8 cores, and 2 to 3% of the budget went unused.
+
+The valid runs also miss three limits of the one-machine scenario, which has no election: a p99 read of 214 to 250 ms, a direct write of 1.2 to 1.4 s, and a block interval of 0.49 to 0.67 s. Without the fault, the first two were about 60 to 100 ms and 0.73 s.
+
+**The leader's link is not the limit.** The leader sent 32 MB/s and used 1.3 cores, and before the fault the blocks were full and 0.40 s apart. So replicas and archives still follow the leader. The budget is the limit, here in the first run:
 
 | Use | Writes/s | One round, with this and the rows above |
 |---|---|---|
@@ -210,7 +221,7 @@ Of the first 100 needless changes, all involve one machine whose host withheld 1
 | About 128 bytes per commit, and empty renewals | 64 | 18.1 s |
 | Left unused | 16 | 18.3 s |
 
-Eight executors have almost none of the fourth row, and had 17.6 s on one machine. So on 1,000 the lag is at its limit before any fault.
+Eight executors have almost none of the fourth row, and had 17.4 to 17.7 s on one machine. So on 1,000 the lag is at its limit before any fault.
 
 The loss of the zone then raised it to 21 s for about 15 s. The election stopped the blocks for 1.4 s. The blocks that reverted 62,817 matches took up to 0.8 s each. And 1,988 changes of standbys, 350 expiries and 1,076 writes of resumes took 1.7 s of the budget.
 

@@ -200,3 +200,20 @@ fn keeps_the_age_of_inherited_transactions_under_overload() {
     let buckets = &cluster.executors[STANDBY].demand.backlogs.small.periodic;
     assert!(buckets[0].weighted_age_ms >= 16_000, "{buckets:?}");
 }
+
+/// An expected failure. A standby that has committed nothing does not know the length of a round.
+#[test]
+#[should_panic(expected = "bug 377")]
+fn keeps_the_age_of_inherited_transactions_on_an_executor_without_delegations() {
+    let mut cluster = Cluster::new(2);
+    let assignment = delegate_to(&mut cluster, "m", PRIMARY);
+    cluster.run_blocks(2);
+    cluster.executors.iter_mut().for_each(|executor| executor.credit = 0);
+    let mut writer = cluster.open_channel(PRIMARY, create_open(assignment)).unwrap().0;
+    cluster.apply_put(PRIMARY, &mut writer, b"old");
+    cluster.run_blocks(40);
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(4);
+    let age_ms = cluster.executors[1].demand.backlogs.small.periodic[0].weighted_age_ms;
+    assert!(age_ms >= 16_000, "bug 377: the weighted age is {age_ms} ms");
+}
