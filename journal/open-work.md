@@ -81,7 +81,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
-- Simulator seeds that are not traced: 36000053 (P5) and 36000989 (P6), which fail on `b093a7d0` and pass on `94f57521`.
+- Simulator seeds 36000053 (P5) and 36000989 (P6) were recorded as failing on `b093a7d0`. Both pass there, also with the checks of `94f57521`, so they cannot be traced.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.
 - Blocks took 0.98 s when 8,000 matches with temporary records ended.
@@ -118,7 +118,6 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
-- The simulator's excuse for slow blocks does not require `FINAL_UPLOAD_TIME`.
 - The warm backup of the benchmark `day` reads only its first 3 GiB again. `leasehold-large-state` tolerates a stall of 300 s.
 - Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB.
 

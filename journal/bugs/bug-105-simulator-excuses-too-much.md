@@ -95,3 +95,15 @@ About 8,000 seeds of `3a15f44f` and its successors gave these, which the checks 
 Seeds 2118 and 36000248 are no false alarms, but [bug 371](bug-371-standby-gets-no-time.md): the primary had a fault, and an overload took 7 to 9 blocks of the revoke.
 
 Two excuses became narrower. P6 counts a backlog as a fault from 4 blocks on, instead of 1. A delay excuses a partner's removal only while it silences their stream.
+
+The sweeps from `87d9b86c` on gave these:
+
+| Seed and commit | Alarm | Cause | The check now |
+|---|---|---|---|
+| 102, `87d9b86c` | Presence: a slot stays connected | The executor waited 1.48 s for a block, and restarted its timeouts. The checker's samples saw under 1 s. | Counts from the end of a gap above 1.25 s in that executor's feed, unless it serves a player. |
+| 7066, `39fe3048` | P5: a revert although blocks are prompt | The request that committed was a repetition, which named a later height. | Judges the first request, at the time when it was sent. |
+| 41041177, `fd4fd10e` | P6: only one executor has failed | The primary had no credit for 8 blocks, and handed over. Its successor failed afterwards, without a standby. | Accepts a failure that begins after such a promotion, if no standby has attached since. |
+| 41050183, `fd4fd10e` | P6: a faulty executor removed its partner | That partner was paused for 2.8 s, and the other fault began 170 ms into the pause. | Treats a pause of 225 ms or more as it treats a delay that silences the stream. |
+
+Three checks became stricter. An executor's own revert must follow the report and the revoke by `FINAL_UPLOAD_TIME`; the revoke is exempt if the executor had no route in that second.
+Seed 37 of `fd4fd10e` detects the injected bug `revert-without-upload-time` by that. A stall's report delays a disconnect only while no player is served, and only a revoke that began as a final one has the standby's extension.

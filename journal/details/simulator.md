@@ -48,10 +48,10 @@ A full queue costs a retransmission timeout, and a packet that is dropped for it
 | P3 | Each read equals the committed state at its height, which is at least the height when it began. Watches skip nothing. |
 | P4 | A silent executor's lease, and any reservation of its records, ends within 15 s of ledger availability. So does a revoke, and a delegation's stay on an executor that all its writers are cut from, while one of them reaches the ledger. A paused or detached writer does not count. Each election after the first adds its duration, up to 3 s, except to a lease or a revoke. Time with syncs of up to 500 ms, with 20% of the datagrams lost, or with a slow link, counts. |
 | P5 | A lease reverts only after a kill, a pause of 3 s, or no route to the leader. Slow links and delays of up to 2.5 s each way are no failure. A revoked delegation reverts only after a fault of its executor, or if 10 of its 15 blocks pass without credits. |
-| P6 | No delegation reverts while its standby has a live lease, and no revoked one after a fault of only one of its executors. One that has lost a healthy, connected partner reverts only by a failure that began later. A standby acknowledges nothing after its `Promote`, and a deposed primary answers no later read. Only a revert loses what a client has seen. Each sequence has one transaction and one state, also across a failover, and a read includes all that any client saw before it. |
+| P6 | No delegation reverts while its standby has a live lease, and no revoked one after a fault of only one of its executors. One that has lost a healthy, connected partner reverts only by a failure that began later, and so does one whose primary handed over for lack of credit. A standby acknowledges nothing after its `Promote`, and a deposed primary answers no later read. Only a revert loses what a client has seen. Each sequence has one transaction and one state, also across a failover, and a read includes all that any client saw before it. |
 | P8 | A mirror of the settled changes equals an anonymous listing in every unlocked record, and shows each delegation as of its last settlement. Only agreed blocks reach an archive. |
 | Recordings | The entries replay to the checkpoints, and a committed one is lost only with every executor that held it. |
-| Automatic revokes | None while any writer has a working path to the executor, however slow, or has had one for 20 blocks since a cut. A healthy executor's revoke counts as decided at most 3 blocks before it commits. No fault of a client excuses a revert. |
+| Automatic revokes | None while any writer has a working path to the executor, however slow, or has had one for 20 blocks since a cut. A healthy executor's revoke counts as decided at most 3 blocks before it commits. No fault of a client excuses a revert. An executor requests one only after two slow blocks, and 1 s after the report and its revoke. |
 | Reassignment | No other transaction takes a reserved record, no revoked delegation is reserved, and a reservation lapses in time. |
 | Recovery | It has every transaction that a client saw, and the slots' counts. None follows a write, a final revoke or its timeout, none closes without a cause, and none times out while its holder is healthy. |
 | Batches | Each member of a `DelegateBatch` has its own result, which agrees with the ledger. A refused one has no effect, and a repeated one starts nothing. |

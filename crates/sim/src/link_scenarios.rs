@@ -26,6 +26,8 @@ pub enum LinkFault {
     ConnectionLimit(usize),
     /// Delays each message between the executors and the voters by this long, in both directions.
     Delay(Duration),
+    /// Delays a quarter of the executors' messages by up to this long, in both directions.
+    RandomDelays(Duration),
     /// Limits each executor's link to the voters, and restarts the leader periodically.
     RepeatedElections { bytes_per_s: u64, period: Duration },
 }
@@ -78,6 +80,10 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
             context.network.connection_limits.extend(executors.map(|index| (index, max_bytes)));
         }
         LinkFault::Delay(delay) => context.network.ledger_delay = delay,
+        LinkFault::RandomDelays(max_delay) => {
+            context.network.max_random_delay = max_delay;
+            context.network.delay_fault_counts[executors].fill(1);
+        }
         LinkFault::RepeatedElections { bytes_per_s, period } => {
             links.extend(
                 executors
@@ -103,6 +109,7 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
     let context = &mut run.world.context;
     (context.padding_bytes, context.network.ledger_delay) = (None, Duration::ZERO);
     context.network.connection_limits.clear();
+    context.network.delay_fault_counts.fill(0);
     links.into_iter().for_each(|link| context.network.bandwidth.lift_limit(link));
     for path in context.network.packet_filter.paths.clone() {
         context.remove_packet_filter(&path);

@@ -76,6 +76,8 @@ pub struct Network {
     pub delay_fault_counts: [u32; PROCESS_COUNT],
     /// Added to each message between an executor and a voter, in both directions.
     pub ledger_delay: Duration,
+    /// The longest delay of one message by a fault in `delay_fault_counts`.
+    pub max_random_delay: Duration,
     /// The number of faults that congest each client's connections to the executors.
     pub congestion_fault_counts: [u32; PROCESS_COUNT],
     /// The number of faults that reduce the credits for each executor to 0, as an overload does.
@@ -97,6 +99,7 @@ impl Network {
             loss_fault_count: 0,
             delay_fault_counts: [0; PROCESS_COUNT],
             ledger_delay: Duration::ZERO,
+            max_random_delay: Duration::from_millis(2500),
             congestion_fault_counts: [0; PROCESS_COUNT],
             credit_fault_counts: [0; PROCESS_COUNT],
             connection_limits: Vec::new(),
@@ -255,7 +258,7 @@ impl Context {
         }
         if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");
-            time += self.draw_duration(0..2_500_000);
+            time += self.draw_duration(0..self.network.max_random_delay.as_micros() as u64);
             for pair @ [delayed, _] in [[client, server], [server, client]] {
                 if EXECUTORS.contains(&client)
                     && EXECUTORS.contains(&server)

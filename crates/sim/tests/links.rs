@@ -61,3 +61,13 @@ fn keeps_every_lease_under_delays_of_up_to_2400_ms_in_each_direction() {
         }
     }
 }
+
+/// An expected failure, by bug 379. About one run in 17 loses a lease.
+#[test]
+#[should_panic(expected = "of healthy executor")]
+fn keeps_every_lease_under_random_delays() {
+    let fault = LinkFault::RandomDelays(Duration::from_millis(2_300));
+    for seed in 0..200 {
+        run_link_scenario(seed, LinkScenario { fault, follower_count: None, record_bytes: 2_000 });
+    }
+}
