@@ -134,6 +134,7 @@ Its numbers describe the commit that it names. The [manual](../docs/README.md) d
 - [Independent check](independent-check.md)
 - [A game built from the manual alone](manual-trial.md)
 - [Fuzzing](fuzzing.md)
+- [The soak](soak.md)
 - [A crash in safe code](guard-pages.md)
 - [The drivers, read against their libraries](library-review.md)
 

@@ -32,3 +32,30 @@ All ran on one 32-core machine beside other work, at load averages of 10 to 130.
 | Seed 229, with `executor_outage` | `838fd3e8` | A false alarm of P4: the executor renewed its lease in the 21 ms between two cuts, which no sample covered. One now precedes each delayed fault. |
 
 The injected bugs were not run against the corrected checks.
+
+## The parts of `.ci/release` for 0.2.0
+
+These are separate runs, side by side on 32 cores that other work kept at the load average in the table. So [bug 108](bugs/bug-108-release-checks-do-not-run.md) stays open.
+
+| Part | Commit | Seconds | Mean load | Result |
+|---|---|---|---|---|
+| `release` | `87d9b86c` | 4,614 | 233 | Pass: every package, arm64, Windows, the old glibc and the three git installs |
+| `timing-dependent-cases`, four at a time | `87d9b86c` | 1,525 and 146 | 232 | 31 of 32 give their expected results. `leases/blocked-udp` shows [bug 376](bugs/bug-376-slow-leader-hands-over.md), which is fixed. |
+| `loads`, two at a time | `87d9b86c` | 1,643 | 235 | 21 of 26 pass. The other five pass after the repairs below. |
+| `load-scenarios`, with `--share-cores` | `87d9b86c` | 1,892 | 158 to 331 | 1 of 8 passes: see below. None has a wrong answer or a healthy revert. |
+| `fuzzers` | `87d9b86c` | 305, 481 and 302 | 245 to 466 | [Pass](fuzzing.md#the-decoders-of-020) |
+| `full-size` | `87d9b86c` | 40, 792 and 301 | 157 to 277 | 4 of 7 pass. Three `utilization` tests fail, which need idle cores ([bug 287](bugs/bug-287-admitted-matches-miss-ticks.md)): 84 to 98% of the ticks ran in two, and one executor was just over 20% above the mean in the third. |
+| `congestion` | `87d9b86c` | 95 | 272 | Pass |
+| `congestion-with-loss` | `87d9b86c` | 95 | 283 | Pass, with 2,799 drops and no standby change. The case of bug 99 failed in the same hour. |
+| `injected-bugs`, cut short | `5eb34c84` | About 4,100 | 220 | With 12 seeds instead of 3,000, the simulator detects 78 of 151, and the control passes. 71 are undecided, because their scripted tests did not run to a result. One did not finish. `feed-behind-grants` no longer compiled, and now does. |
+
+| Failure | Cause | Change |
+|---|---|---|
+| `loads/system-faults`: 1,357 times two states at one height | Added keys are now private by default, so anonymous reads lacked them. | The workload declares them public. |
+| `loads/filtered-subscriber-check`: a restarted voter exits | The script restarted it while its old process was a zombie, which can still hold its ports. | It uses `stopNode`. |
+| `loads/memory-under-churn`: 153 bytes per match | Executors keep the memory of each training of a model, and one ran at 570 s. Over 1,500 s the growth was 23 bytes, and without models 3. | They return freed memory: 10 bytes, against the same limit of 100. |
+| `loads/proxy-cost`: matches through nginx start late | Probably starvation: its generator was 44 to 78 ms late. In a scheduling group of its own it passed, at a p99 ack of 11 ms or less. | None |
+| `loads/backend-load` | Its example program had not been built. It passed with the debug build of that. | None |
+| `scripts/test-full-size` could not pass | It ran the upgrade test without the next release. | It skips that test, which `scripts/test-upgrades` runs. |
+| `large-matches` and `drain-all-strict`: `late_revert` after a drain | A false alarm: the executors kept serving, and the budget needs over 15 s for those hand-backs. | `bench` no longer counts a served drain. They have not run since. |
+| The other five scenarios: too few matches start within the warm-up | Starvation: their generators were 4 to 51 s late. Their faults began before all matches had started. | None. They need an idle machine. |

@@ -130,7 +130,7 @@ Read or seen once, without a case.
 ## Not tested
 
 - Unity itself, and so the package's `.meta` files; macOS; real Windows, and the NuGet package there; a release that is built with rustup's targets ([packages](packages.md)). No test forces the race in which C# calls `disown`.
-- No run of the scenarios in `tests/cases/loads/scenarios` is recorded. `.ci/release` runs them.
+- On an idle machine: seven of the scenarios in `tests/cases/loads/scenarios`, and the `utilization` tests. 73 injected bugs have [no verdict](long-runs.md#the-parts-of-cirelease-for-020) on 0.2.0, and the fuzzers have not run on its last fixes.
 - A link that slows just before a short pause of its executor has only a scripted test, because no known seed draws that run any more.
 - A hidden tab in a real browser, real systemd, a backup above 743 MB, and a real chain of 24 hours.
 - Private records: an executor as the reader, and the audit without an administrator's key.

@@ -11,7 +11,7 @@ One run with loss, of the development build on a busy machine, passed: 2,265 dro
 `.ci/release` also stopped at its first failed part. It now runs all of them, and prints the result and the duration of each.
 
 **Open.** No complete run of `.ci/release` is recorded. A second run with loss, of the development build at a load average above 100 on 32 cores, had no revert, and failed with
-one needless change of a standby and a protected fraction of 0.9948. That is probably bug 99.
+one needless change of a standby and a protected fraction of 0.9948. That is probably bug 99. For 0.2.0 the parts ran [separately](../long-runs.md#the-parts-of-cirelease-for-020), and that check passed once.
 
 | Part | Estimate for 32 idle cores | Basis |
 |---|---|---|
