@@ -37,7 +37,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - A prefix claim passes over the unmerged deletions under its prefix. One that has no prefetch, as in a replay, also passes once over the stored ones.
 - Three followers with stalled merges stop the chain, instead of only its clients' transactions. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
 - With five voters on one disk, cold starts reach 359 a second, against 700, and cold reads 11,500 per core-second, against 15,000 ([results](large-states.md#results)).
-- `million-players` has no verdict: its final check takes minutes, and its one run was cut off there, after a p99 read of 46 ms or more. `peak-hot`, `trace-struct` and `storm` have not been compared with `cc5a119c` for the store.
+- The final check of `million-players` takes 2 to 3 minutes. `marketplace` asks for 400 direct writes a second and gets their share of 300, so its probes starve and `writable_s` is infinite, which it does not limit.
 - Not measured: a cluster with 500 million records, the steady-state writes at that size, the day of 100,000 five-minute matches at its full rate, and a day with 50 records per match.
 
 ## Containers
@@ -48,7 +48,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Archives
 
-- `marketplace` has run only with 3,000 matches, and `scripts/compare-feed` only on a busy machine with 500,000 changes.
+- A key's history among 100 million changes is timed only in the archive's index. `compare-feed --earlier-transactions` would need two hours: the ledger took 6 transactions of 1,000 scattered keys per block, at ten times the default budget, for an untraced reason. The 20 minutes in the help of `--writes-per-s` are calculated from the budget, and wrong.
 - The sink starts an interrupted first load again. It has no client certificates and no TLS 1.2.
 - `bench` does not compare a locked record's settled value with a checkpoint. The simulator and the economy's totals do.
 - `--faults` cannot name an archive, so a distributed run excludes no feed lag.
@@ -100,12 +100,12 @@ Read or seen once, without a case.
 ## Targets that are missed
 - The browser bundle exceeds 200 kB (bug 136), and one test keeps it under 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 
-- `players` meets its limits except the p99 ack, which was 20 ms on a shared host. `spectators` and `tournament-final` ran only scaled down, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md)).
+- `tournament-final` misses its delivery and its ack on one machine, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md), [runs](where-the-time-goes.md#the-runs-for-020)).
 - An update costs 52 to 65 µs in TypeScript, against 40.
 - A watcher of one of many matches costs 2.4 times a bare `send`, against 2. An HTTP listing costs 39 times a bare response ([reads](http-reads.md)).
 - One core of a relay serves 1.95 times the audience of NATS and of Colyseus, within a search resolution of 12%.
-- A join in `peak-joins` takes 1.25 s at p99, against 1.0 s. It waits for its checkpoint, and the followers execute each block for 125 to 150 ms after its seal ([runs](where-the-time-goes.md#with-patterns-and-fewer-threads)).
-- `live-game` passes one run of three: another has a lag of 1.06 s, and the third a pause of 1.37 s whose cause is unknown. `trace-struct` has 0.92 s and `trace-100k` 2.42 s, and `trace-200k` has not run with model format 2 ([where the time goes](where-the-time-goes.md#with-patterns-and-fewer-threads)). No run has compared `core_count` or the longer read interval by itself, and 500,000 reads a second have not run with them.
+- A join in `peak-joins` takes 1.16 s at p99, against 1.0 s.
+- `live-game` passes two runs of four, and one earlier run had a pause of 1.37 s whose cause is unknown. `trace-100k` has 2.42 s and `trace-200k` 6.82 s ([runs](where-the-time-goes.md#the-runs-for-020)). A block with a due expiry takes no early commits, so all nodes execute it after the seal. No run has compared `core_count` or the longer read interval by itself.
 - `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
 - After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.

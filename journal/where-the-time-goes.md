@@ -129,3 +129,38 @@ On a quiet host, all 40,000 matches are in every block between the faults, a blo
 2. **`trace-100k` lacks bytes.** Its 146 writes need 5.7 blocks for a round. Five blocks would need 149 B per checkpoint, and a held-out delta of 20 ticks alone has 163 B.
 3. **In `peak-joins` the followers execute for 125 to 150 ms after the seal,** and a join pays that twice. Blocks without models get no previews. Which part of the block takes that time was not profiled.
 4. **The pause of 1.37 s** was not traced. That run had the least contention.
+
+## The runs for 0.2.0
+
+One run each, on 32 otherwise idle cores, between `87d9b86c` and `64237026`. All are valid unless a row says otherwise, and none had a violation.
+
+| Scenario | p99 lag: `cc5a119c`, now | The five voters' cores: `cc5a119c`, now | p99 read: `cc5a119c`, now |
+|---|---|---|---|
+| `peak-hot` | 3.277, 3.277 s | 5.64, 4.33 | 6.7, 7.5 ms |
+| `storm` | 3.654, 3.654 s | 6.02, 4.46 | 6.5, 7.4 ms |
+| `trace-struct`, on two machines | 0.741, 0.717 s | 12.9, 11.2 | 7.3, 9.2 ms |
+
+The [baseline](baseline.md) was not run again.
+
+| `live-game` on | Seconds withheld | Lag | Join | Direct write | Longest pause | Ack |
+|---|---|---|---|---|---|---|
+| `87d9b86c` | 7 | 0.950 s | 1.147 s | 0.55 s | 0.62 s | 12 ms |
+| `e0a840d9`, with the previews below | 31 | **1.098 s** | **1.319 s** | 0.68 s | 0.68 s | 25 ms |
+| `64237026` | 23 | **1.057 s** | **1.286 s** | 0.68 s | 0.74 s | 18 ms |
+| `64237026` | 14 | 0.881 s | 1.065 s | 0.51 s | 0.64 s | 14 ms |
+
+Nothing was changed for its margin. In the first run the sequencers ran for 65% of their time, the decoding threads waited for a core for 46%, and the event loops were 94% busy. The pause of 1.37 s did not recur.
+
+| Change | Before | After |
+|---|---|---|
+| Commits that change keys get previews, at 256 B per key. The leader then sends those bytes twice. A follower's profile was flat, mostly lookups in the store, so there was no hot spot to fix. | `peak-joins`: commit 148 ms after the seal, join 1.262 s, direct write 0.70 s | 28 ms, 1.155 s, 0.58 s |
+| Spectators' threads count toward dedicated cores | `spectators`: ack 4.9 ms, and the executors waited for a core in 17% of their time | 1.9 ms |
+| A sharded run gives four cores to its generators and executors | `tournament-final`: invalid, ack 44 ms, delivery 117 ms | Valid, 3.8 ms, 176 ms |
+| Instead, relays and spectators at idle priority on all cores (not kept) | | Valid, 5.0 ms, 377 ms |
+| The generator scans interrupted matches in slices | `million-players`: 22 to 34 ms late during the fault | A run of one such thread was still 12 to 25 ms late, so the scan was not the main cause |
+| A generator thread per 20,000 matches: ten instead of four | Invalid, with a p99 delay of 6.0 ms and a read of 16.8 ms | Passed, with 0.55 and 8.8 ms. The lag is 17.43 s in both. |
+| The final comparison keeps eight reads in flight | Cut off after 160 s, on a contended host | About 130 s with four threads and 155 s with ten, with the hand-backs. Its own gain is not measured. |
+| 15 generator threads instead of 12 for 500,000 reads a second | Invalid, read 23.9 ms | Valid, 20.0 ms, lag 3.29 s |
+
+Only the first row changes the product; the others stop measuring the harness.
+The two runs of `spectators` each missed one download: 815 B/s for a watcher against 800, and then 2,520 B/s for a spectator against 2,500. The other figures were 1,988 and 745 B/s.
