@@ -121,7 +121,7 @@ Read or seen once, without a case.
 - The warm backup of the benchmark `day` reads only its first 3 GiB again. `leasehold-large-state` tolerates a stall of 300 s.
 - Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB.
 
-- The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Their present rate needs a sweep of 20,000 seeds.
+- The simulator's checker has had [false alarms](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). Four more were fixed for 0.2.0, and the final code has [not run 20,000 seeds](simulator.md#the-sweeps-for-020). Bug 61's several elections have no test of their own.
 - The case of bug 6 often pauses its executor outside the packing of a commit, and then shows only the drain. `refusals.rs` has the deterministic test.
 - The case of bug 264 accepts an alert up to 60 s later than its first version did, because a replay delays it. `alerts_test.yml` checks that it keeps firing.
 - `liveness.rs` models time spent executing as a late seal. It cannot show that the driver runs the monitor outside the sequencer's thread.

@@ -447,3 +447,21 @@ On `be0bbfd`, with the [narrower exemptions](bugs/bug-105-simulator-excuses-too-
 A seed takes 1.15 s of processor time without the profile-guided build, so 20,000 take 6.4 core-hours. The profile of 24 seeds is flat: no function has over 6%.
 With their callees, the check of watches has 13%, the followers' execution 13%, the verification of signatures 6% and state hashes 6%. Nothing was changed, since no part would gain more than that.
 With the record store, presence and the check of settled changes, 1,000 seeds of `25572e88` took 2.0 s each on a busy host. Two failed, both because a witness learned of a slot's reset or closing before its holder, which the check now allows.
+
+The checks of watches and of changes now keep the previous block's listing, and check a watch block once for all clients. They had 16% of a profile; the gain was not measured by itself.
+The profile-guided build of `87d9b86c` took 6.8 s for four seeds, against 9.7 s, in one run of each.
+
+## The sweeps for 0.2.0
+
+The host was overloaded, so each sweep but the last was stopped when the code changed. A stopped sweep prints no count.
+
+| Commit | First seed | Processor minutes | Failures |
+|---|---|---|---|
+| `87d9b86c` | 41000000, 41001000 and 41010000 | About 95 | 41010362: [bug 371](bugs/bug-371-standby-gets-no-time.md) |
+| `e0a840d9` | 41020000 | 24 | None |
+| Nearly `fd4fd10e`, on which the failures repeat | 41040000 | Over 45 | 41041177: a [false alarm](bugs/bug-105-simulator-excuses-too-much.md#false-alarms). 41041308: [bug 379](bugs/bug-379-random-delays-stall-the-feed.md). 41041360: bug 61 |
+| `fd4fd10e` | 41050000 | 78 | 41050183: a false alarm |
+| `64237026`, the final code | 50000000 | 2.2 s per seed | 50000268: the rest of bug 371. No other among the first 3,200 seeds; 20,000 were not reached. |
+
+In seed 41041360 a protected match's revoke took 15.2 s of availability. It met an election, all voters lost power just before the end of the standby's extension, and another election followed the next block.
+That seed passes on the final code, whose runs differ, and no fix has addressed it. `slow_blocks` and `repeated_outages` stay optional, because bug 61 is open.
