@@ -105,6 +105,12 @@ export class History {
     return placements[findPartitionPoint(placements, ({ at }) => at < time) - 1];
   }
 
+  /** The last audited height that was sealed before `time`. The nodes share the recorder's wall clock. */
+  getSealedHeight(time) {
+    const unixMs = this.getEvents("run")[0]?.unixMs + time;
+    return this.getEvents("block").findLast(({ sealedMs }) => sealedMs < unixMs)?.height ?? 0;
+  }
+
   /** Each executor that served `delegation`. Its own `executor` is only the last. */
   listPrimaries({ number, executor }) {
     return [...new Set([...this.#getPrimarySamples(number).map((s) => s.primary), executor])];

@@ -23,7 +23,11 @@ function isLost(history, delegation) {
 /** Each executor fault that hit the primary or the standby of a delegation while it had both. */
 export function* listProtectedFaults(history) {
   for (const fault of history.getEvents("fault")) {
-    const placement = history.getPlacement(fault.start);
+    // The recorder sees a block late, and a failover in one that precedes the fault ends the protection.
+    const sealedHeight = history.getSealedHeight(fault.start);
+    const lastSeen = history.getPlacement(fault.start);
+    const isNewer = ({ height }) => height > (lastSeen?.height ?? 0) && height <= sealedHeight;
+    const placement = history.getEvents("placement").findLast(isNewer) ?? lastSeen;
     for (const [number, executors] of Object.entries(placement?.delegations ?? {})) {
       const [primary, standby] = executors;
       if (!standby || !executors.includes(fault.nodes[0])) continue;

@@ -693,6 +693,17 @@ test("P6 excuses a standby's fault only if it began before the expiry was seen",
   assert.deepEqual([6999, 7000].map(countFindings), [0, 1]);
 });
 
+test("P6 excuses a lost protection only if its block was sealed before the fault", () => {
+  const countFindings = (sealTime) => {
+    const events = createHistory();
+    events.run.unixMs = events.block3.sealedMs - sealTime;
+    Object.assign(events.program, { ...EXPIRED, endedHeight: 5 });
+    events.fault.nodes = ["executor-2"];
+    return checkEvents(events)["P6 standbys"].length;
+  };
+  assert.deepEqual([999, 1000].map(countFindings), [0, 1]);
+});
+
 test("every check has an alteration", () => {
   assert.deepEqual([...new Set(ALTERATIONS.map(([check]) => check))], Object.keys(CHECKS));
 });
