@@ -519,3 +519,31 @@ The mistakes in the check:
    The limit now restarts 2 s after any two blocks that are over 1 s apart.
 4. Five disconnects took up to 14 s on a full ledger. The first guesses were the dropped datagrams, which a case refuted, and throttling, which a traced build refuted. In each of those shows a join had taken over 3 s,
    after which a player reports its executor, and a report pauses the timeouts for 12 s. The manual has that exception. The players now join without `autoRevoke`, and the limit is unchanged.
+
+### On `64237026`, the final code
+
+The release build, its SDK, and a next release from the same commit. Every run is listed.
+
+The first five ran at a load average of 300 to 430, beside the soak and the simulator's sweep. **None passed all checks.** The recorder is one process and is also every recorded client, and it was starved:
+its 200 ms timers took up to 4.4 s, and the executors logged "no writer reaches it" without a fault.
+
+| Seed | Run | Median matches | Faults and restarts | Committed on tables | Changes | Shows | Longest lock (P4) | Failed checks |
+|---|---|---|---|---|---|---|---|---|
+| 21 | 300 s without `--deployment` | 5,139 | 28 | 15,803 | | | 7.4 s | `handle continuity`, `impaired routes`; mistake 5 |
+| 21 | The same, with each node in its own session | 5,132 | 37 | 29,908 | | | 10.5 s | `impaired routes` |
+| 22 | 300 s, no upgrade | 152 | 87 | 35,415 | 48,609 | 98 | 6.8 s | `handle continuity` |
+| 23 | 300 s | 363 | 106 | 32,891 | 49,957 | 96 | 7.2 s | `handle continuity`, `presence` |
+| 24 | 240 s | 5,020 | 81 | 21,169 | 38,398 | 77 | 6.7 s | `P7 upgrade`, `presence`, `coverage`; mistake 6 |
+
+No check of P1 to P6, P8, P9 or the money failed after the two corrections below. The other findings stay as they are, and no limit has changed:
+
+| Finding | What the record shows |
+|---|---|
+| Five calls got `overloaded`. | Each handle was 2 s behind, which is the documented limit of its backlog. The workload's 100 ms timer had taken 1.2 s or more just before. |
+| Three transactions waited 6.4 to 7.9 s during a step of the upgrade. | They were sent 14 s or more after its last restart, while the recorder's timers took 2 to 3.6 s. |
+| Twice a route that dropped its connections cost an automatic revoke, without a rollback. | The median acknowledgement of all tables took 0.2 to 1.8 s then. A case with the first one's steps replaced the connection after 1.4 to 1.6 s, in three of three runs. |
+| Two disconnects took 7.3 s and 15.7 s. | In the first, the remaining players were stalled too, which is a documented pause. The second has the length of a report and followed a failover for silent writers. **Its cause is not traced.** |
+| 77% of the blocks were audited. | The recorder fell behind the blocks that nodes serve. |
+
+5. `P6 standbys` took the last placement that the recorder had seen. A failover had been sealed 0.1 s before the fault and seen 0.4 s after it, so the delegation was already unprotected. The check now uses the seal times.
+6. `backups` compared a match that had `reassign` and timed out three blocks after the backup's height, and so before the restored chain was listed. It now leaves out the keys of such a match.
