@@ -72,3 +72,5 @@ Reporting the sizes to the leader would defer only clients' transactions in that
   Until then it had no violation. Samples of its progress had a lag of 17.6 and 17.7 s, against 18.2, and a p99 read of 46 to 135 ms, against 25. A voter had 5.0 GiB, against 6.
 - The day of 200,000 matches ran for 26 hours at the full 190 ends a second, with one record per match, since 50 would take about five hours. The charged state stopped at 7.6 GiB after 24 hours.
   The process had 467 MiB at the start and 716 MiB after 24 hours. It then grew to 763 MiB, as the store did from 3.7 to 4.1 GiB, because deletions wait for their compaction. Where that ends was not reached.
+- The day of 100,000 five-minute matches ran for 26 hours at its full 333 ends a second (`day 400000 100000 300 1 26`, on `87d9b86c`), within the default quotas. The charged state stopped at 13.0 GiB after 24 hours.
+  The process had 398 MiB after one hour, 741 MiB after 24 and 819 MiB after 26, while the store grew from 6.8 to 8.0 GiB, so the run does not show where its growth ends. Once the retention ended, a block's cleanup prefetched for 20 ms.

@@ -22,7 +22,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The ma
 
 ## Upgrades
 
-- `scenarios/upgrade.toml` is unmeasured at full size. With 2,000 matches and one binary, it lost no tick and paused for at most 0.27 s. The installed client of the tests is the Rust SDK.
+- `scenarios/upgrade.toml` has run once at full size: no tick was lost, the longest pause was 0.19 s, and the lag 1.04 times the usual. Matches without a standby ran only at a small scale, and paused for 0.13 s. The installed client of the tests is the Rust SDK.
 - A server does not keep a connection's negotiated version, since there is only one. `tests/upgrade/add_next_version.py` shows how the next release does.
 - The replay fixture of 0.1.0 detects the loss of 42 of its 59 rules. Among the others are `bundles_commits`, `queues_final_credits`, `meters_rewritten_pages` and `limits_copied_pages`.
 
@@ -38,7 +38,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Three followers with stalled merges stop the chain, instead of only its clients' transactions. `latest_numbers` stays in memory and uncharged: 30 bytes a day for each match that had a successor.
 - With five voters on one disk, cold starts reach 359 a second, against 700, and cold reads 11,500 per core-second, against 15,000 ([results](large-states.md#results)).
 - The final check of `million-players` takes 2 to 3 minutes. `marketplace` asks for 400 direct writes a second and gets their share of 300, so its probes starve and `writable_s` is infinite, which it does not limit.
-- Not measured: a cluster with 500 million records, the steady-state writes at that size, the day of 100,000 five-minute matches at its full rate, and a day with 50 records per match.
+- Not measured: a cluster with 500 million records, the steady-state writes at that size, and a day with 50 records per match.
 
 ## Containers
 
@@ -48,7 +48,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 
 ## Archives
 
-- A key's history among 100 million changes is timed only in the archive's index. `compare-feed --earlier-transactions` would need two hours: the ledger took 6 transactions of 1,000 scattered keys per block, at ten times the default budget, for an untraced reason. The 20 minutes in the help of `--writes-per-s` are calculated from the budget, and wrong.
+- A key's history among 100 million changes is timed only in the archive's index. `compare-feed --earlier-transactions` would need two hours: the ledger took 6 transactions of 1,000 scattered keys per block, at ten times the default budget, for an untraced reason.
 - The sink starts an interrupted first load again. It has no client certificates and no TLS 1.2.
 - `bench` does not compare a locked record's settled value with a checkpoint. The simulator and the economy's totals do.
 - `--faults` cannot name an archive, so a distributed run excludes no feed lag.
@@ -101,12 +101,12 @@ Read or seen once, without a case.
 - The browser bundle exceeds 200 kB (bug 136), and one test keeps it under 230 kB ([options](sdk-abi.md#the-limit-is-230-kb)).
 
 - `tournament-final` misses its delivery and its ack on one machine, and one recorded match of eight exceeds 2,500 B/s by itself ([audiences](audiences.md), [runs](where-the-time-goes.md#the-runs-for-020)).
-- An update costs 52 to 65 µs in TypeScript, against 40.
-- A watcher of one of many matches costs 2.4 times a bare `send`, against 2. An HTTP listing costs 39 times a bare response ([reads](http-reads.md)).
+- An update costs 54 µs in TypeScript, against 40.
+- An HTTP listing costs 39 times a bare response ([reads](http-reads.md)).
 - One core of a relay serves 1.95 times the audience of NATS and of Colyseus, within a search resolution of 12%.
 - A join in `peak-joins` takes 1.16 s at p99, against 1.0 s.
 - `live-game` passes two runs of four, and one earlier run had a pause of 1.37 s whose cause is unknown. `trace-100k` has 2.42 s and `trace-200k` 6.82 s ([runs](where-the-time-goes.md#the-runs-for-020)). A block with a due expiry takes no early commits, so all nodes execute it after the seal. No run has compared `core_count` or the longer read interval by itself.
-- `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of the peaks and of `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
+- `trace-json` and `failover-players` pass two runs of three. The third, and the latest runs of `peak-rewrite`, `peak-strict` and `headroom`, missed their limits in milliseconds on a [contended host](busy-cores.md#dedicated-cores-on-a-contended-host).
 - After a kill, the median pause of `failover-players` is 0.37 to 0.40 s, against 0.35 s.
 - While the host withholds 3 cores, `trace-struct` has 1.69 s on `e44534a`: the seal executes for 140 ms, and the credits get 50 ms.
 - `program` passes two runs of three ([program speed](program-speed.md#three-full-runs)).
@@ -118,6 +118,9 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
+- The simulator accepts the removal of a standby, and so a later rollback, after a pause of 225 ms of either executor, also if the other one failed first. The guarantees do not state that limit.
+- The independent check restarts its limit on presence after any gap of 1 s between blocks, also excuses a false absence during a move, and runs its players without `autoRevoke`.
+- `bench` has no bound on the duration of a drain that serves its matches. The expected failures of bug 61 in `sim/tests/revokes.rs` ignore violations of other promises.
 - The warm backup of the benchmark `day` reads only its first 3 GiB again. `leasehold-large-state` tolerates a stall of 300 s.
 - Bug 246's case runs at the least accepted limit on memory, 1 GiB, instead of 64 MiB.
 
@@ -141,8 +144,7 @@ Read or seen once, without a case.
 
 ## Not measured
 
-- On `5f0cb22`: `failover`, `fleet`, `live-game`, `one-core`, `per-player`, `program-players`, `single-update`, `storm`, `trace-struct`, a soak, and more than 78,000 simulator runs.
 - Public reads beside private records.
 - The TypeScript SDK's speed since its module limits inlining by the size of stack frames.
 - The cost of unwinding in the release profile, and the gain of scaling an executor's demand.
-- `peak-hot`, `trace-struct` and `one-core` since the commits in [the costs](cost-of-fixes.md).
+- `fleet`, `per-player` and `single-update` on 0.2.0, and `one-core` since the commits in [the costs](cost-of-fixes.md).

@@ -42,7 +42,7 @@ pub struct FeedOptions {
     /// Further such writes, which only the ledger gets, so that a key's history has more to search.
     #[arg(long, default_value_t = 0)]
     earlier_transactions: u64,
-    /// The ledger's budget. At the default, 100,000 transactions take 20 minutes.
+    /// The ledger's budget.
     #[arg(long, default_value_t = Budget::default().writes_per_s, value_parser = clap::value_parser!(u32).range(1..))]
     writes_per_s: u32,
     /// The cores that a server and its consumer share, as for `taskset`.
