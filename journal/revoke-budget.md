@@ -87,6 +87,8 @@ All of this is bug 61, and the [known issues](../docs/known-issues.md) name the 
 - For the same reason, an executor that sees slow blocks reverts early. It counts a ledger outage as one of them.
 - Near 4.5 s no opening can be postponed, and a periodic checkpoint that has missed its seal delays the final one by two blocks. A primary that was killed in that time cost the match in 3 of 20 simulated runs
   with syncs of 4.4 s, and in none of 70 with 2.2 to 3.8 s.
+- With syncs of 4 s and a primary that is cut from the ledger, 1 of 48 seeds reverts on `64237026`, and none on `87d9b86c`: the promotion and the revoke share a block, and the next has no final checkpoint.
+  Why the promoted executor sends none is not traced, nor whether this is new.
 - If all voters restart after each block, each leader seals one block and asks the standby late, and their clock loses the time of one sync. With syncs of 450 ms and a slow primary, 3 of 16 runs took up to 18.1 s.
   With prompt disks, an executor on a 64 kbit/s link may not reconnect within a term: its automatic revoke took up to 15.4 s in 2 of 24 runs.
 - A promoted or moved delegation counts its writers' silence from its start.

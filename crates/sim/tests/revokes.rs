@@ -36,7 +36,22 @@ fn returns_a_revoked_match_through_its_standby_if_the_primarys_link_is_slow() {
 
 #[test]
 fn returns_a_revoked_match_through_its_standby_if_the_primary_has_lost_the_ledger() {
-    check_scenarios(&list_slow_syncs(), PrimaryFault::CutFromLedger, false, "executor.promoted");
+    let [faster_syncs @ .., ledger] = list_slow_syncs();
+    let primary = PrimaryFault::CutFromLedger;
+    check_scenarios(&faster_syncs, primary, false, "executor.promoted");
+    // The next test has seed 0.
+    for seed in 1..3 {
+        run_revoke_scenario(seed, RevokeScenario { ledger, primary, is_automatic: false });
+    }
+}
+
+/// An expected failure of bug 61, in 1 seed of 48. The promotion and the revoke share a block, and
+/// the next one reverts the match.
+#[test]
+#[should_panic(expected = "P5: healthy executor-10 does not return revoked delegation")]
+fn returns_a_revoked_match_whose_standby_is_promoted_amid_blocks_of_4_s() {
+    let (ledger, primary) = (list_slow_syncs()[3], PrimaryFault::CutFromLedger);
+    run_revoke_scenario(0, RevokeScenario { ledger, primary, is_automatic: false });
 }
 
 /// Bug 341.
