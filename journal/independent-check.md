@@ -546,4 +546,4 @@ No check of P1 to P6, P8, P9 or the money failed after the two corrections below
 | 77% of the blocks were audited. | The recorder fell behind the blocks that nodes serve. |
 
 5. `P6 standbys` took the last placement that the recorder had seen. A failover had been sealed 0.1 s before the fault and seen 0.4 s after it, so the delegation was already unprotected. The check now uses the seal times.
-6. `backups` compared a match that had `reassign` and timed out three blocks after the backup's height, and so before the restored chain was listed. It now leaves out the keys of such a match.
+6. `backups` compared a match that had `reassign` and timed out three blocks after the backup's height, and so before the restored chain was listed. That false alarm remains: an exemption in `47ef59e7` covered the whole market of the match, and was removed.

@@ -20,7 +20,6 @@ import {
   countDelayedDisconnects,
   listStreams,
 } from "./show-checks.js";
-import { KEY_PREFIX } from "./table.js";
 
 /** A match that waits this long for an acknowledgement has stopped: it is longer than a lease. */
 const MAX_UPGRADE_PAUSE_MS = 6000;
@@ -87,16 +86,6 @@ function* checkZones(history) {
   }
 }
 
-/** The keys of the matches with `reassign` that time out, and so pay, before the restored chain is listed. */
-function listEndedPrefixes(history, { backupHeight }, { firstHeight }) {
-  const lastHeight = backupHeight + firstHeight - FIRST_RESTORED_HEIGHT;
-  const isDue = ({ reassign, reason, endedHeight }) =>
-    reassign && reason === "timed_out" && backupHeight < endedHeight && endedHeight <= lastHeight;
-  return history.delegations
-    .filter(isDue)
-    .map(({ name }) => `${KEY_PREFIX}${name.replace(/^market\/(.*)\/.*/, "market-$1")}/`);
-}
-
 function* checkBackups(history) {
   const backups = history.getEvents("backup");
   for (const { backupHeight, minHeight, maxHeight, hash } of backups) {
@@ -114,9 +103,7 @@ function* checkBackups(history) {
     if (firstHeight < FIRST_RESTORED_HEIGHT || successor < FIRST_RESTORED_NUMBER) {
       yield ["the restored chain repeats numbers", { firstHeight, successor }];
     }
-    const endedPrefixes = listEndedPrefixes(history, backup, restore);
     for (const key of new Set([...Object.keys(backup.records), ...Object.keys(records)])) {
-      if (endedPrefixes.some((prefix) => key.startsWith(prefix))) continue;
       const [expected, actual] = [backup.records[key], records[key]];
       // The restore reverts every delegation, and the ledger continues those with `reassign`.
       const isReassigned = history.delegationsByNumber.get(expected?.lock)?.reassign;

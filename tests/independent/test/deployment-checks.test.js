@@ -346,17 +346,6 @@ test("a stall of the chain restarts the time of a disconnect, and a move counts 
   assert.deepEqual(checkDisconnect(addMove(2000)), [1, 0]);
 });
 
-test("a restore may differ only for a match that times out before the listing", () => {
-  const countFindings = (firstHeight) => {
-    const events = createHistory();
-    Object.assign(events.market, { reassign: true, reason: "timed_out", endedHeight: 5 });
-    events.restore.firstHeight = firstHeight;
-    delete events.restore.records[`${MARKET}pool/0`];
-    return listFindings(DEPLOYMENT_CHECKS.backups, events).length;
-  };
-  assert.deepEqual([1e9 + 2, 1e9 + 1].map(countFindings), [0, 1]);
-});
-
 test("a replica's silence counts from the end of its own fault", () => {
   const countFindings = (faultEnd) =>
     listFindings(checkReplicas, {
