@@ -81,6 +81,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
+- The independent check saw one disconnect that took 15.7 s, after a failover for silent writers.
 - Simulator seeds 36000053 (P5) and 36000989 (P6) were recorded as failing on `b093a7d0`. Both pass there, also with the checks of `94f57521`, so they cannot be traced.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
 - A fence waits for a checkpoint of its delegation that is already uploading. That costs only time.

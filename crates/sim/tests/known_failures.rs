@@ -11,3 +11,10 @@ use leasehold_sim::{RunOptions, run_simulation};
 fn returns_a_revoked_match_whose_standby_takes_over_during_an_overload() {
     run_simulation(50000268, &RunOptions::default());
 }
+
+/// Bug 381.
+#[test]
+#[should_panic(expected = "P6: delegation 32 reverts after faulty executor 11 removed")]
+fn keeps_a_match_whose_faulty_standby_takes_over_from_a_healthy_primary() {
+    run_simulation(50004507, &RunOptions::default());
+}
