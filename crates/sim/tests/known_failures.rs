@@ -12,9 +12,16 @@ fn returns_a_revoked_match_whose_standby_takes_over_during_an_overload() {
     run_simulation(50000268, &RunOptions::default());
 }
 
-/// Bug 381.
+/// Bug 381. `check_partner_removal` forgets the partner's fault after 6 s.
 #[test]
 #[should_panic(expected = "P6: delegation 32 reverts after faulty executor 11 removed")]
-fn keeps_a_match_whose_faulty_standby_takes_over_from_a_healthy_primary() {
+fn accepts_a_revert_after_all_executors_have_lost_the_ledger() {
     run_simulation(50004507, &RunOptions::default());
+}
+
+/// Bug 382. The standby probably got the entry in its initial copy, and the primary was cut off.
+#[test]
+#[should_panic(expected = "P9: the recording of delegation 4 lacks the comm")]
+fn records_every_committed_entry_across_a_failover() {
+    run_simulation(50005398, &RunOptions::default());
 }
