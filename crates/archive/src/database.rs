@@ -8,7 +8,7 @@ use std::{io, thread};
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use fjall::config::PartitioningPolicy;
 use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode};
-use leasehold_store::{convert_read_error, verify_manifests};
+use leasehold_store::{convert_write_error, recover_database, run_compaction_step};
 
 const MAX_OPEN_TABLES: usize = 200;
 /// Of a whole archive, with its two databases, segments, snapshots and readers.
@@ -27,47 +27,64 @@ pub struct Layout {
 
 pub struct Database {
     pub keyspace: Keyspace,
+    /// `open` has found no journal, so the last batches may be missing.
+    pub has_lost_journal: bool,
     database: fjall::Database,
     /// Dropping the sender stops the thread.
     compactor: Option<(Sender<()>, thread::JoinHandle<()>)>,
     compaction_error: Arc<OnceLock<io::Error>>,
 }
 
+/// fjall's one worker writes the memtables. A second one would spin while the first compacts. Its
+/// write stalls would never end after the worker has failed, so `wait_for_compaction` replaces them.
+fn open_database(directory: &Path, layout: Layout) -> fjall::Result<fjall::Database> {
+    let builder = fjall::Database::builder(directory).cache_size(layout.cache_bytes);
+    let builder = builder.worker_threads(1).disable_write_stalls(true);
+    builder.max_cached_files(Some(MAX_OPEN_TABLES)).open()
+}
+
 impl Database {
-    /// Opens or creates one without compaction.
-    ///
-    /// fjall's one worker writes the memtables. A second one would spin while the first compacts. Its
-    /// write stalls would never end after the worker has failed, so `wait_for_compaction` replaces them.
+    /// Creates one without compaction. No error means corruption.
     pub fn create(directory: &Path, layout: Layout) -> io::Result<Self> {
-        let builder = fjall::Database::builder(directory).cache_size(layout.cache_bytes);
-        let builder = builder.worker_threads(1).disable_write_stalls(true);
-        let database =
-            builder.max_cached_files(Some(MAX_OPEN_TABLES)).open().map_err(convert_read_error)?;
+        Self::new(open_database(directory, layout).map_err(convert_write_error)?, layout)
+    }
+
+    fn new(database: fjall::Database, layout: Layout) -> io::Result<Self> {
         // A whole index of long keys can be too large for the cache, and each seek would then read
         // it again.
         let create_options = || {
             (layout.create_options)().index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         let keyspace =
-            database.keyspace(layout.keyspace_name, create_options).map_err(convert_read_error)?;
-        Ok(Self { keyspace, database, compactor: None, compaction_error: Arc::default() })
+            database.keyspace(layout.keyspace_name, create_options).map_err(convert_write_error)?;
+        Ok(Self {
+            keyspace,
+            database,
+            has_lost_journal: false,
+            compactor: None,
+            compaction_error: Arc::default(),
+        })
     }
 
     pub fn open(directory: &Path, layout: Layout) -> io::Result<Self> {
-        verify_manifests(directory).map_err(convert_read_error)?;
-        let mut database = Self::create(directory, layout)?;
+        let (database, has_lost_journal) =
+            recover_database(directory, layout.keyspace_name, || open_database(directory, layout))?;
+        let mut database = Self::new(database, layout)?;
+        database.has_lost_journal = has_lost_journal;
+        if has_lost_journal {
+            tracing::error!("{} has lost its journal, with the last writes", directory.display());
+        }
         let (stop_sender, stop) = crossbeam_channel::bounded(0);
         let (keyspace, error_slot) = (database.keyspace.clone(), database.compaction_error.clone());
         // The worker takes one step for each memtable, however many are due.
         let thread = thread::Builder::new().name("compactor".to_owned()).spawn(move || {
             let mut delay = Duration::ZERO;
             while stop.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-                let version_id = keyspace.tree.current_version().id();
-                if let Err(error) = keyspace.compact() {
-                    return drop(error_slot.set(convert_read_error(error)));
-                }
-                let is_idle = keyspace.tree.current_version().id() == version_id;
-                delay = if is_idle { COMPACTION_INTERVAL } else { Duration::ZERO };
+                delay = match run_compaction_step(&keyspace) {
+                    Ok(true) => Duration::ZERO,
+                    Ok(false) => COMPACTION_INTERVAL,
+                    Err(error) => return drop(error_slot.set(error)),
+                };
             }
         })?;
         database.compactor = Some((stop_sender, thread));
@@ -114,11 +131,6 @@ impl Database {
     pub fn sync_batches(&self) -> io::Result<()> {
         self.database.persist(PersistMode::SyncData).map_err(convert_write_error)
     }
-}
-
-/// A full disk poisons the database, and is no corruption.
-fn convert_write_error(error: fjall::Error) -> io::Error {
-    io::Error::other(format!("cannot write the database: {error}"))
 }
 
 impl Drop for Database {

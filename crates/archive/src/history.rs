@@ -69,7 +69,7 @@ impl History {
     }
 
     pub fn was_corrupt(&self) -> bool {
-        self.log.0.was_corrupt
+        self.log.0.was_corrupt || self.index.has_lost_journal()
     }
 
     pub fn get_oldest_height(&self) -> Height {

@@ -17,7 +17,7 @@ use leasehold_protocol::{
     ChainId, Change, ChangeBlock, ChangeCause, ChangePage, DelegationNumber, Height, PrincipalId,
     Version,
 };
-use leasehold_store::convert_read_error;
+use leasehold_store::{convert_read_error, convert_write_error};
 use serde::{Deserialize, Serialize};
 
 use crate::database::{Database, Layout};
@@ -133,7 +133,7 @@ impl KeyIndex {
         write_records: impl FnOnce(&mut dyn FnMut(Change) -> io::Result<()>) -> io::Result<()>,
     ) -> io::Result<()> {
         let database = Database::create(directory, LAYOUT)?;
-        let mut ingestion = database.keyspace.start_ingestion().map_err(convert_read_error)?;
+        let mut ingestion = database.keyspace.start_ingestion().map_err(convert_write_error)?;
         let mut previous_key = String::new();
         write_records(&mut |record| {
             // fjall would panic.
@@ -143,11 +143,11 @@ impl KeyIndex {
             }
             let entry = (encode_key(&record.key, Height::ZERO), encode_change(0, &record));
             previous_key = record.key;
-            ingestion.write(entry.0, entry.1).map_err(convert_read_error)
+            ingestion.write(entry.0, entry.1).map_err(convert_write_error)
         })?;
         let bounds = Bounds { chain_id, oldest_height: height, last_height: height };
-        ingestion.write(BOUNDS_KEY, encode_bounds(bounds)).map_err(convert_read_error)?;
-        ingestion.finish().map_err(convert_read_error)
+        ingestion.write(BOUNDS_KEY, encode_bounds(bounds)).map_err(convert_write_error)?;
+        ingestion.finish().map_err(convert_write_error)
     }
 
     pub fn open(directory: &Path) -> io::Result<(Self, Bounds)> {
@@ -187,6 +187,10 @@ impl KeyIndex {
         bounds: Bounds,
     ) -> io::Result<()> {
         self.0.write_batch(entries.chain([(BOUNDS_KEY.to_vec(), Some(encode_bounds(bounds)))]))
+    }
+
+    pub fn has_lost_journal(&self) -> bool {
+        self.0.has_lost_journal
     }
 
     pub fn sync_batches(&self) -> io::Result<()> {

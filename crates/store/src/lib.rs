@@ -5,10 +5,12 @@
 //!
 //! An error of the kind `InvalidData` means that the store is corrupt.
 
+mod compaction;
 mod database;
 mod directory;
 mod errors;
 mod pinned_tables;
+mod recovery;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,13 +21,14 @@ use leasehold_ledger_state::{
 };
 use leasehold_protocol::Height;
 
+pub use self::compaction::run_compaction_step;
 use self::database::Database;
 pub use self::database::MAX_OPEN_FILES;
-pub use self::database::verify_manifests;
 pub use self::directory::StoreDirectory;
-pub use self::errors::convert_read_error;
 use self::errors::{add_directory, create_corruption_error};
+pub use self::errors::{convert_read_error, convert_write_error};
 use self::pinned_tables::PinnedTables;
+pub use self::recovery::recover_database;
 
 const FORMAT_VERSION: u8 = 1;
 /// Its value is `FORMAT_VERSION` and the little-endian height. A batch refuses a key that does not

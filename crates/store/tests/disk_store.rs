@@ -314,6 +314,19 @@ fn a_corrupt_or_missing_file_gives_an_error_and_never_another_entry_or_height() 
 }
 
 #[test]
+fn later_batches_hide_earlier_ones_after_the_loss_of_the_empty_files() {
+    let (_parent, directory) = create_directory();
+    write_batches(&directory, 10, 90);
+    for name in ["0.jnl", "lock"] {
+        fs::remove_file(directory.join(name)).unwrap();
+        let store = DiskStore::open(&directory, CACHE_BYTES).unwrap();
+        let height = store.get_height().0 + 1;
+        drop((write_batch(&store, height, 90).unwrap(), store));
+        assert_eq!(verify_store(&directory, 90).unwrap(), height);
+    }
+}
+
+#[test]
 fn a_state_on_disk_has_the_hashes_and_the_snapshots_of_one_in_memory() {
     let (_parent, directory) = create_directory();
     let mut memory = Ledger::new();
