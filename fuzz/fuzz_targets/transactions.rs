@@ -39,6 +39,7 @@ fn create_state() -> State {
         predecessor: None,
         region: None,
         utilization_percent: 0,
+        versions: leasehold_protocol::VersionRange::SUPPORTED,
         ..Default::default()
     });
     let delegate = Body::Delegate(Delegate {

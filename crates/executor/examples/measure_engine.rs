@@ -267,7 +267,7 @@ fn start_harness(match_count: usize, subscriber_count: usize) -> Harness {
         region: None,
         zone: None,
         public_address: None,
-        versions: Default::default(),
+        versions: leasehold_protocol::VersionRange::SUPPORTED,
     };
     let mut harness = Harness {
         engine: Engine::new(config),

@@ -17,19 +17,22 @@ pub enum BlockVersion {
     Four = 4,
     /// Only in logs of release 0.1 (cc5a119c).
     Five = 5,
+    /// Release 0.2 (e22e18dc), and later ones until the upgrade is finalized.
     Six = 6,
+    Seven = 7,
 }
 
 impl BlockVersion {
-    pub const CURRENT: Self = Self::Six;
+    pub const CURRENT: Self = Self::Seven;
 
     pub fn from_number(number: u8) -> Option<Self> {
-        let versions = [Self::Two, Self::Three, Self::Four, Self::Five, Self::Six];
+        let versions = [Self::Two, Self::Three, Self::Four, Self::Five, Self::Six, Self::Seven];
         versions.into_iter().find(|&version| version as u8 == number)
     }
 
     pub fn get_max_transaction_version(self) -> u8 {
-        self as u8 - 1
+        // Version 7 changes only rules.
+        self.min(Self::Six) as u8 - 1
     }
 }
 

@@ -132,6 +132,7 @@ fn a_block_accepts_the_transaction_versions_from_3_to_its_own() {
         (BlockVersion::Four, &[3][..]),
         (BlockVersion::Five, &[3, 4]),
         (BlockVersion::Six, &[3, 4, 5]),
+        (BlockVersion::Seven, &[3, 4, 5]),
     ] {
         let is_accepted = |&version: &u8| {
             let encoding = [&[version], &encoding[1..]].concat();

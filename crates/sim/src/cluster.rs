@@ -44,6 +44,8 @@ pub struct Cluster {
     /// The probability that a new match has a program, once its owner has deployed one.
     pub program_probability: f64,
     pub has_balancer: bool,
+    /// The active version of the genesis.
+    pub first_version: leasehold_protocol::ClusterVersion,
     executor_settings: Vec<ExecutorSettings>,
 }
 
@@ -98,6 +100,7 @@ impl Cluster {
             refusal_probability: draw_element(rng, &[0.0, 0.005, 0.02, 0.06]),
             program_probability: draw_element(rng, &[0.0, 0.3, 0.3, 0.8]),
             has_balancer: false,
+            first_version: crate::upgrade::NEW_RELEASE.max,
             executor_settings,
         }
     }
@@ -121,6 +124,7 @@ impl Cluster {
             refusal_probability: 0.0,
             program_probability: 0.0,
             has_balancer: false,
+            first_version: crate::upgrade::NEW_RELEASE.max,
             executor_settings: (0..3).map(create_settings).collect(),
         }
     }

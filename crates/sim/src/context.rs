@@ -124,7 +124,7 @@ impl Context {
         Self {
             now: Time::ZERO,
             network: Network::new(&mut rng),
-            upgrade: crate::upgrade::Upgrade::draw(&mut rng),
+            upgrade: crate::upgrade::Upgrade::FINALIZED,
             rng,
             checker: Checker::new(create_genesis_state(&cluster)),
             cluster,

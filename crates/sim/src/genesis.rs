@@ -71,7 +71,7 @@ pub fn create_genesis_state(cluster: &Cluster) -> State {
     };
     let mut state =
         State::from_genesis(&genesis, Some(&mut &import[..])).expect("the genesis is valid");
-    state.set_active_version(crate::upgrade::OLD_RELEASE.max);
+    state.set_active_version(cluster.first_version);
     state
 }
 

@@ -31,7 +31,7 @@ pub struct RunSummary {
     pub state_hash: StateHash,
 }
 
-/// Apart from the seed, only `faults` and `balancer` affect the result of a run.
+/// Apart from the seed, only `faults`, `balancer` and `upgrade` affect the result of a run.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct RunOptions {
     /// Draw only the faults whose name contains one of these comma-separated strings.
@@ -40,6 +40,9 @@ pub struct RunOptions {
     /// Let all clients but one reach the ledger through a load balancer that has no health checks.
     #[arg(long)]
     pub balancer: bool,
+    /// Start with the previous release's version and some of its nodes, and upgrade under faults.
+    #[arg(long)]
+    pub upgrade: bool,
     /// Print each fault and protocol step.
     #[arg(long)]
     pub trace: bool,
@@ -69,6 +72,9 @@ pub(crate) struct Run {
 pub fn run_simulation(seed: u64, options: &RunOptions) -> RunSummary {
     let mut context = Context::new(seed, options.trace, Cluster::draw);
     context.cluster.has_balancer = options.balancer;
+    if options.upgrade {
+        context.plan_upgrade();
+    }
     let mut run = Run::start(context, &options.faults);
     while run.world.context.checker.get_height() < FAULT_PHASE_BLOCKS {
         // Faults that never let the ledger recover would make the run endless.

@@ -175,15 +175,16 @@ fn install_panic_hook() {
     let default_hook = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         default_hook(information);
-        if let Some((seed, RunOptions { faults, balancer, .. })) = CURRENT_RUN.take() {
+        if let Some((seed, RunOptions { faults, balancer, upgrade, .. })) = CURRENT_RUN.take() {
             let faults: String =
                 faults.iter().flat_map(|pattern| [" --faults ", pattern]).collect();
             let message = information.payload_as_str().and_then(|text| text.lines().next());
             eprintln!("seed {seed} failed: {}", message.unwrap_or_default());
             eprintln!(
                 "reproduce with: cargo run --profile simulation -p leasehold-sim -- \
-                 --first-seed {seed} --count 1 --trace{faults}{}",
-                if balancer { " --balancer" } else { "" }
+                 --first-seed {seed} --count 1 --trace{faults}{}{}",
+                if balancer { " --balancer" } else { "" },
+                if upgrade { " --upgrade" } else { "" }
             );
         }
     }));

@@ -1,4 +1,4 @@
-//! Runs a cluster of two releases, if this build supports two versions.
+//! Runs a cluster of two releases, with the option `upgrade`.
 //!
 //! A process of the previous release is this build with a restricted range. Until a drawn height, each
 //! start takes either release. Then the nodes are upgraded in turn, while clients try to finalize.
@@ -6,15 +6,15 @@
 use leasehold_ledger_core::PeerVersions;
 use leasehold_protocol::{Height, NodeIndex, VersionRange};
 use rand::Rng;
-use rand::rngs::SmallRng;
 
+use crate::checker::Checker;
 use crate::cluster::{EXECUTORS, ProcessIndex};
 use crate::context::Context;
+use crate::genesis::create_genesis_state;
 use crate::world::{Program, World};
 
 pub const NEW_RELEASE: VersionRange = VersionRange::SUPPORTED;
 pub const OLD_RELEASE: VersionRange = VersionRange { max: NEW_RELEASE.min, ..NEW_RELEASE };
-const HAS_TWO_VERSIONS: bool = OLD_RELEASE.max < NEW_RELEASE.max;
 /// A release that returns just before a finalization stops, and is the operator's error.
 const FINALIZATION_DELAY_BLOCKS: u64 = 5;
 
@@ -28,19 +28,28 @@ pub struct Upgrade {
 }
 
 impl Upgrade {
-    pub fn draw(rng: &mut SmallRng) -> Self {
-        let start_height = Height(if HAS_TWO_VERSIONS { rng.random_range(1..60) } else { 0 });
-        let are_executors_first = HAS_TWO_VERSIONS && rng.random();
-        Self {
-            start_height,
-            are_executors_first,
-            releases: [NEW_RELEASE; EXECUTORS.end],
-            is_finalized: false,
-        }
-    }
+    /// The chain has the newest version from its start.
+    pub const FINALIZED: Self = Self {
+        start_height: Height::ZERO,
+        releases: [NEW_RELEASE; EXECUTORS.end],
+        are_executors_first: false,
+        is_finalized: true,
+    };
 }
 
 impl Context {
+    /// Starts the chain with the previous release's version. No process may have started yet.
+    pub fn plan_upgrade(&mut self) {
+        self.cluster.first_version = OLD_RELEASE.max;
+        self.checker = Checker::new(create_genesis_state(&self.cluster));
+        self.upgrade = Upgrade {
+            start_height: Height(self.rng.random_range(1..60)),
+            are_executors_first: self.rng.random(),
+            is_finalized: false,
+            ..Upgrade::FINALIZED
+        };
+    }
+
     /// Returns the range of a process that starts now.
     pub fn draw_release(&mut self, process: ProcessIndex) -> VersionRange {
         let is_early = self.checker.get_height() < self.upgrade.start_height;
@@ -75,7 +84,7 @@ impl World {
 
     /// Does what the handshakes and an executor's supervisor do, and checks P7.
     pub fn advance_upgrade(&mut self) {
-        if !HAS_TWO_VERSIONS {
+        if self.context.cluster.first_version == NEW_RELEASE.max {
             return;
         }
         let releases = self.context.upgrade.releases;

@@ -5,13 +5,6 @@
 
 use leasehold_sim::{RunOptions, run_simulation};
 
-/// Bug 371. The standby has no credit in the 11 blocks from its promotion to the deadline.
-#[test]
-#[should_panic(expected = "P6: revoked delegation 6 reverts")]
-fn returns_a_revoked_match_whose_standby_takes_over_during_an_overload() {
-    run_simulation(50000268, &RunOptions::default());
-}
-
 /// Bug 381. `check_partner_removal` forgets the partner's fault after 6 s.
 #[test]
 #[should_panic(expected = "P6: delegation 32 reverts after faulty executor 11 removed")]

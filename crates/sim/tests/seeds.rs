@@ -21,6 +21,13 @@ fn keeps_every_promise_behind_a_load_balancer() {
 }
 
 #[test]
+fn keeps_every_promise_during_an_upgrade() {
+    let report = run_seeds(0..12, 2, 1, &RunOptions { upgrade: true, ..RunOptions::default() });
+    assert_eq!(report.failures, []);
+    assert!(report.counters["release.finalized"] > 0);
+}
+
+#[test]
 fn repeats_a_run_exactly() {
     let options = RunOptions::default();
     for seed in 0..4 {

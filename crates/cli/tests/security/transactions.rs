@@ -78,7 +78,7 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         region: None,
         zone: None,
         utilization_percent: 0,
-        versions: Default::default(),
+        versions: leasehold_protocol::VersionRange::SUPPORTED,
         first_lease: None,
         is_draining: false,
     });

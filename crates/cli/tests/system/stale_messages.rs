@@ -209,7 +209,7 @@ async fn register_lease(system: &System) -> Result<(LeaseId, Placement)> {
         region: None,
         zone: None,
         utilization_percent: 0,
-        versions: Default::default(),
+        versions: leasehold_protocol::VersionRange::SUPPORTED,
         first_lease: None,
         is_draining: false,
     });

@@ -435,7 +435,7 @@ impl Fixture {
             zone: None,
             public_address: self.public_address.clone(),
             utilization_percent: 0,
-            versions: Default::default(),
+            versions: leasehold_protocol::VersionRange::SUPPORTED,
         };
         match query {
             Query::Delegations { numbers, .. } => Answer::Delegations(

@@ -641,6 +641,6 @@ pub fn create_config(number: usize, seed: u64) -> EngineConfig {
         region: None,
         zone: None,
         public_address: None,
-        versions: Default::default(),
+        versions: leasehold_protocol::VersionRange::SUPPORTED,
     }
 }

@@ -238,3 +238,16 @@ fn starts_small_packets_after_a_lost_echo() {
         assert_eq!((Some(group.primary), group.standby), (lease, None), "{context}");
     }
 }
+
+/// An expected failure. Nobody uses the records, so the standby could still commit its state.
+#[test]
+#[should_panic(expected = "bug 371")]
+fn returns_a_revoked_match_whose_standby_takes_over_during_an_overload() {
+    let (mut cluster, _) = revoke_match(b"last");
+    cluster.executors[STANDBY].credit = 0;
+    cluster.kill_executor(PRIMARY);
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + STANDBY_EXTENSION_BLOCKS + 1);
+    cluster.executors[STANDBY].credit = 400;
+    cluster.run_blocks(10);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]), "bug 371");
+}

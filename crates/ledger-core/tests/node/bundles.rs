@@ -19,7 +19,7 @@ fn register_leases(node: &mut Node, count: u32) -> Vec<LeaseId> {
             zone: None,
             public_address: None,
             utilization_percent: 0,
-            versions: Default::default(),
+            versions: leasehold_protocol::VersionRange::SUPPORTED,
             first_lease: None,
             is_draining: false,
         });

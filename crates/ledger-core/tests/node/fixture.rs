@@ -241,7 +241,7 @@ impl Node {
                 zone: None,
                 public_address: None,
                 utilization_percent: 0,
-                versions: Default::default(),
+                versions: leasehold_protocol::VersionRange::SUPPORTED,
                 first_lease: None,
                 is_draining: false,
             }),

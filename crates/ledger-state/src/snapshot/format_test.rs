@@ -3,7 +3,8 @@
 use leasehold_formats::Format;
 use leasehold_protocol::import::{ImportWriter, compute_hash};
 use leasehold_protocol::{
-    ChainId, DelegationInfo, Genesis, OutcomeEntry, Parameters, Permission, Principal, PublicKey,
+    Block, BlockVersion, ChainId, DelegationInfo, Genesis, OutcomeEntry, Parameters, Permission,
+    Principal, PublicKey,
 };
 
 use super::*;
@@ -37,9 +38,11 @@ fn encode_state(state: &State) -> Vec<u8> {
 #[test]
 fn state_format_is_pinned() {
     let first_state = create_first_state().unwrap();
+    // The released sample is the result of an empty block of version 6.
+    let block = Block { version: BlockVersion::Six, ..first_state.begin_block().finish(0).1 };
     let mut format = Format::new("state", VERSION)
         .add_sample("first state", encode_state(&first_state))
-        .add_sample("second state", encode_state(&first_state.begin_block().finish(0).0));
+        .add_sample("second state", encode_state(&first_state.apply_block(&block).unwrap().0));
     for (name, _) in Maps::default().list_maps() {
         format = format.add_name("map", name);
     }

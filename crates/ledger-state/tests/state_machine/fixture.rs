@@ -104,7 +104,7 @@ pub fn create_register(executor: &str, capacity: u32) -> Body {
         zone: None,
         public_address: None,
         utilization_percent: 0,
-        versions: Default::default(),
+        versions: VersionRange::SUPPORTED,
         first_lease: None,
         is_draining: false,
     })

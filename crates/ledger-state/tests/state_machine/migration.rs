@@ -14,6 +14,7 @@ const A4B9BBC: &[u8] = include_bytes!("../fixtures/a4b9bbc.replay.gz");
 const A5ADE5C: &[u8] = include_bytes!("../fixtures/a5ade5c.replay.gz");
 const RELEASE_310BEC8: &[u8] = include_bytes!("../fixtures/310bec8.replay.gz");
 const RELEASE_CC5A119C: &[u8] = include_bytes!("../fixtures/cc5a119c.replay.gz");
+const RELEASE_E22E18DC: &[u8] = include_bytes!("../fixtures/e22e18dc.replay.gz");
 
 /// A number of empty blocks, one more block, and sometimes the resulting snapshot.
 type Step = (u64, Bytes, Option<Bytes>);
@@ -110,11 +111,20 @@ fn replaying_the_blocks_of_310bec8_gives_each_recorded_hash() {
     }
 }
 
-/// A failure names the tests of that release whose blocks now have other results. Gate the change
-/// that causes it on a field of `Rules`.
 #[test]
 fn replaying_the_blocks_of_cc5a119c_gives_each_recorded_hash() {
-    let encoding = decompress_fixture(RELEASE_CC5A119C);
+    replay_recorded_tests(RELEASE_CC5A119C);
+}
+
+#[test]
+fn replaying_the_blocks_of_e22e18dc_gives_each_recorded_hash() {
+    replay_recorded_tests(RELEASE_E22E18DC);
+}
+
+/// A failure names the tests of that release whose blocks now have other results. Gate the change
+/// that causes it on a field of `Rules`.
+fn replay_recorded_tests(file: &[u8]) {
+    let encoding = decompress_fixture(file);
     let recordings: Vec<Recording> = wire::decode_messages(&encoding).map(Result::unwrap).collect();
     assert!(recordings.len() > 150, "the fixture has only {} tests", recordings.len());
     let find_mismatch = |(name, steps): &Recording| {
@@ -192,6 +202,6 @@ fn old_formats_are_refused_once_the_chain_has_a_current_block() {
         let mut ledger = Ledger::new();
         ledger.advance_blocks(1);
         let error = ledger.state.apply_block(&block).err().unwrap();
-        assert!(error.to_string().contains("follows one of version 6"), "{error}");
+        assert!(error.to_string().contains("follows one of version 7"), "{error}");
     }
 }

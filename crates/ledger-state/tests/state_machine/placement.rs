@@ -124,7 +124,7 @@ fn balances_and_limits_the_bytes_of_each_lease() {
                 zone: None,
                 public_address: None,
                 utilization_percent: 0,
-                versions: Default::default(),
+                versions: VersionRange::SUPPORTED,
                 first_lease: None,
                 is_draining: false,
             }),

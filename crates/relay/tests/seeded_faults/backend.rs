@@ -300,7 +300,7 @@ impl Backend {
             id, executor: "executor".to_owned(), address: format!("executor-{id}:1"), capacity: 1,
             delegation_count: 1, capacity_bytes: u64::MAX, byte_count: 0, renewal_height,
             expiry_height: Height::MAX, is_draining: false, is_cordoned: false, region: None, zone: None, public_address: None,
-            utilization_percent: 0, versions: Default::default(),
+            utilization_percent: 0, versions: leasehold_protocol::VersionRange::SUPPORTED,
         }
     }
 

@@ -127,7 +127,7 @@ fn draw_executor_body(context: &mut Context) -> Body {
             zone: None,
             public_address: None,
             utilization_percent: 0,
-            versions: Default::default(),
+            versions: leasehold_protocol::VersionRange::SUPPORTED,
             first_lease: None,
             is_draining: false,
         }),
