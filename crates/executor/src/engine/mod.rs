@@ -54,7 +54,7 @@ use self::checkpoints::checkpointer::Checkpointer;
 pub use self::checkpoints::modeler::{DEFAULT_TRAINING_BYTES, TrainingJob};
 use self::clients::channels::Channels;
 use self::clients::connection::Connection;
-pub use self::clients::connection::ConnectionId;
+pub use self::clients::connection::{ClientClass, ConnectionId};
 use self::clients::presence::PresenceContext;
 use self::deadlines::RevokeDeadlines;
 use self::hand_backs::HandBacks;
@@ -463,6 +463,18 @@ impl Engine {
     /// Returns the memory that the engine holds for a connection.
     pub fn get_buffered_bytes(&self, id: ConnectionId) -> usize {
         self.channels.connections[id].get_buffered_bytes()
+    }
+
+    /// Returns the connection's class, and the number of its channels.
+    pub fn classify_connection(&self, id: ConnectionId) -> (ClientClass, usize) {
+        let connection = &self.channels.connections[id];
+        let is_primary =
+            connection.is_stream && self.iterate_replica_connections().any(|other| other == id);
+        match is_primary {
+            // It carries the writes of a whole group, so it is the last to be evicted.
+            true => (ClientClass::Owner, usize::MAX),
+            false => (connection.class, connection.count_channels()),
+        }
     }
 
     /// Whether other output should yield, because commits are late or a slow link has one with a deadline.

@@ -24,6 +24,7 @@ use super::busy_notices;
 use super::client::{Client, Context};
 use super::compiler::Compiler;
 use super::datagrams::{DATAGRAM_TOKEN, Datagrams};
+use super::eviction::{BufferUsage, MAX_BUFFERED_BYTES, select_evictions};
 use super::lease_file::LeaseFile;
 use super::links::{LinkEvent, Links};
 use super::output_throttle::OutputThrottle;
@@ -58,8 +59,6 @@ const MIN_SHARED_TURNS: usize = 64;
 /// this time. So checkpoints get all the time that clients can spare, and a sixth of a full core.
 const TASK_PERIOD: Duration = Duration::from_micros(500);
 const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
-/// For the buffers of all clients together. Above it, the largest user is disconnected.
-pub(super) const MAX_BUFFERED_BYTES: usize = 512 * 1024 * 1024;
 /// How long a drained executor keeps sending its last messages.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long it then waits for an archive to store its recordings.
@@ -529,13 +528,26 @@ impl EventLoop {
         }
     }
 
+    #[cold]
+    fn evict_clients(&mut self) {
+        let usages = Vec::from_iter(self.clients.iter().map(|(client_index, client)| {
+            let classify = |id| self.context.engine.classify_connection(id);
+            let (class, channel_count) = client.get_connection().map(classify).unwrap_or_default();
+            let (byte_count, serial_number) = (client.accounted_bytes, client.permit.get_id());
+            BufferUsage { client_index, class, byte_count, channel_count, serial_number }
+        }));
+        let indexes = select_evictions(&usages);
+        tracing::warn!(
+            self.buffered_bytes,
+            count = indexes.len(),
+            "closing clients with large buffers"
+        );
+        indexes.into_iter().for_each(|index| self.remove_client(index));
+    }
+
     fn enforce_limits(&mut self) {
-        while self.buffered_bytes > MAX_BUFFERED_BYTES
-            && let Some((index, _)) =
-                self.clients.iter().max_by_key(|entry| entry.1.accounted_bytes)
-        {
-            tracing::warn!(self.buffered_bytes, "closing the client with the largest buffers");
-            self.remove_client(index);
+        if self.buffered_bytes > MAX_BUFFERED_BYTES {
+            self.evict_clients();
         }
         if self.context.now < self.timeout_scan_at {
             return;

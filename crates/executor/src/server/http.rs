@@ -15,7 +15,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
 use super::EventSender;
-use super::event_loop::MAX_BUFFERED_BYTES;
+use super::eviction::MAX_BUFFERED_BYTES;
 use super::mismatches::Mismatches;
 use super::status_sampler::StatusSampler;
 use crate::engine::{EngineStatus, ProgramFaults};

@@ -11,6 +11,7 @@ mod compiler;
 mod congestion;
 mod datagrams;
 mod event_loop;
+mod eviction;
 mod http;
 mod lease_file;
 mod links;

@@ -378,3 +378,35 @@ fn continues_a_subscription_on_a_standby_that_has_replayed_more_than_its_tail() 
     let second = cluster.open_channel(STANDBY, open).unwrap().1;
     assert_eq!(check_continuation(&first.snapshot, &second), [41]);
 }
+
+#[test]
+fn classifies_a_connection_by_its_best_token_and_holds_no_memory_for_a_high_channel_id() {
+    use leasehold_executor::engine::ClientClass;
+
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let connection = fixture.engine.open_connection(fixture.now);
+    let sign = |access| sign_token(&get_owner_key(), access, Height::MAX);
+    let origin = assignment.origin;
+    let options = TokenOptions { readable: Some("m/0".into()), ..TokenOptions::default() };
+    let observer_token = sign(Access::Observer { origin });
+    for (index, (token, expected)) in [
+        (Default::default(), (ClientClass::Anonymous, 0)),
+        (observer_token.clone(), (ClientClass::Observer, 1)),
+        (
+            sign(Access::Writer { origin, slot: 1, scope: options.to_scope().unwrap() }),
+            (ClientClass::Player, 2),
+        ),
+        (create_open(assignment).token, (ClientClass::Owner, 3)),
+        (observer_token, (ClientClass::Owner, 4)),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let channel = MAX_CHANNELS - 1 - index as u32;
+        let open = Open { channel, token, ..create_subscription(assignment) };
+        fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+        assert_eq!(fixture.engine.classify_connection(connection), expected);
+    }
+    assert!(fixture.engine.get_buffered_bytes(connection) < 64 << 10);
+}

@@ -13,6 +13,7 @@ use leasehold_protocol::{Error, GroupId, Time, WRITER_SILENCE_TIMEOUT};
 
 use super::authorization::{Authorization, VerifiedToken};
 use super::channel_output::{BlockedChannels, Window};
+use super::channel_table::ChannelTable;
 use super::message_kind::MessageKind;
 pub(in crate::engine) use crate::engine::state::ids::ChannelAddress;
 pub use crate::engine::state::ids::ConnectionId;
@@ -71,9 +72,21 @@ pub(in crate::engine) enum Overflow {
     Connection,
 }
 
+/// The greatest right that a connection has shown with a valid token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ClientClass {
+    #[default]
+    Anonymous,
+    Observer,
+    Player,
+    /// Also a primary's stream.
+    Owner,
+}
+
 #[derive(Default)]
 pub(in crate::engine) struct Connection {
-    channels: Vec<Option<Channel>>,
+    channels: ChannelTable<Channel>,
+    pub class: ClientClass,
     output: Vec<u8>,
     blocked: BlockedChannels,
     /// Those that have missed an update. They get no further state, and are about to be closed.
@@ -131,11 +144,15 @@ impl Connection {
     }
 
     pub fn has_had_channels(&self) -> bool {
-        !self.channels.is_empty() || !self.deferred_opens.is_empty()
+        self.channels.has_had_channels() || !self.deferred_opens.is_empty()
     }
 
     pub fn has_channels(&self) -> bool {
-        self.channels.iter().any(Option::is_some)
+        self.count_channels() > 0
+    }
+
+    pub fn count_channels(&self) -> usize {
+        self.channels.count_channels()
     }
 
     /// Returns the time since the last input, if that is long and no request waits.
@@ -183,30 +200,34 @@ impl Connection {
 
     #[inline]
     pub fn get_channel(&self, channel: ChannelId) -> Option<&Channel> {
-        self.channels.get(channel as usize)?.as_ref()
+        self.channels.get_channel(channel)
     }
 
-    /// Returns the channel of a connection that has never had another, as a player's.
+    /// Returns the channel of a connection that has no other, as a player's.
     pub fn get_only_channel(&self) -> Option<&Channel> {
-        self.get_channel(0).filter(|_| self.channels.len() == 1)
+        self.channels.get_only_channel()
     }
 
     pub fn iterate_channels(&self) -> impl Iterator<Item = (ChannelId, &Channel)> {
-        (0..).zip(&self.channels).filter_map(|(id, channel)| Some((id, channel.as_ref()?)))
+        self.channels.iterate_channels()
     }
 
     pub fn get_channel_mut(&mut self, id: ChannelId) -> Option<&mut Channel> {
-        self.channels.get_mut(id as usize)?.as_mut()
+        self.channels.get_channel_mut(id)
     }
 
     pub fn insert_channel(&mut self, id: ChannelId, channel: Channel) {
-        self.channels.resize_with(self.channels.len().max(id as usize + 1), || None);
-        self.channels[id as usize] = Some(channel);
+        self.class = self.class.max(match &channel.authorization {
+            authorization if authorization.is_owner() => ClientClass::Owner,
+            authorization if authorization.is_player() => ClientClass::Player,
+            _ => ClientClass::Observer,
+        });
+        self.channels.insert_channel(id, channel);
     }
 
     /// Removes the channel, and passes its queue to the output. The caller sends `Closed`.
     pub fn remove_channel(&mut self, channel: ChannelId, reason: &CloseReason) -> Option<Channel> {
-        let removed = self.channels.get_mut(channel as usize)?.take()?;
+        let removed = self.channels.remove_channel(channel)?;
         self.skipped_channels.retain(|&other| other != channel);
         let keeps_updates =
             !matches!(reason, CloseReason::Requested | CloseReason::Error(Error::SlowConsumer));
@@ -218,11 +239,11 @@ impl Connection {
     pub fn take_channels(&mut self) -> impl Iterator<Item = (ChannelId, Channel)> + use<> {
         let channels = std::mem::take(&mut self.channels);
         self.skipped_channels.clear();
-        for id in 0..channels.len() as ChannelId {
+        for (id, _) in channels.iterate_channels() {
             self.blocked.flush_channel(id, false, &mut self.output);
         }
         (self.backlog, self.deferred_opens) = (Bytes::new(), Vec::new());
-        (0..).zip(channels).filter_map(|(id, channel)| Some((id, channel?)))
+        channels.into_channels()
     }
 
     /// For a message that belongs to no open channel.
@@ -242,7 +263,7 @@ impl Connection {
         if kind.reveals_state() && self.skipped_channels.contains(&id) {
             return;
         }
-        if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
+        if let Some(Channel { window, .. }) = self.channels.get_channel_mut(id) {
             self.blocked.send_message((id, window), kind, append_encoding, &mut self.output);
         } else if !kind.reveals_state() && !self.is_disconnecting {
             append_encoding(&mut self.output);
@@ -252,7 +273,7 @@ impl Connection {
     /// Returns whether the output has grown.
     pub fn release_window(&mut self, id: ChannelId, cost: u32, now: Time) -> bool {
         let length = self.output.len();
-        if let Some(Some(Channel { window, .. })) = self.channels.get_mut(id as usize) {
+        if let Some(Channel { window, .. }) = self.channels.get_channel_mut(id) {
             self.blocked.release_window((id, window), cost, now, &mut self.output);
         }
         self.output.len() > length
@@ -310,7 +331,7 @@ impl Connection {
 
     /// Prefetches the first channel, and the position of the next output.
     pub fn prefetch_buffers(&self) {
-        self.channels.first().inspect(|channel| prefetch_memory(*channel));
+        self.channels.get_first_entry().inspect(|channel| prefetch_memory(*channel));
         prefetch_address(self.output.as_ptr().wrapping_add(self.output.len()));
     }
 
@@ -320,7 +341,6 @@ impl Connection {
             + self.held_bytes
             + self.backlog.len()
             + self.deferred_opens.capacity()
-            + self.channels.capacity() * size_of::<Option<Channel>>()
     }
 }
 

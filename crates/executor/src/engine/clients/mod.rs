@@ -2,6 +2,7 @@
 
 pub(super) mod authorization;
 pub(super) mod channel_output;
+mod channel_table;
 pub(super) mod channels;
 pub(super) mod connection;
 pub(super) mod connections;
