@@ -55,6 +55,7 @@ pub use listing::Listing;
 pub use parallel::limit_execution_cores;
 pub use payload::{has_payload, validate_payload};
 pub use privacy::Viewer;
+pub use query::estimate_max_answer_bytes;
 pub use recordings::RecordedDelegation;
 pub use rules::Rules;
 pub use snapshot::{

@@ -11,7 +11,7 @@ use crate::store::StoreChange;
 use crate::{State, Viewer};
 
 /// A page ends with the record that brings its values to this size.
-const MAX_PAGE_BYTES: usize = 4 * 1024 * 1024;
+pub(crate) const MAX_PAGE_BYTES: usize = 4 * 1024 * 1024;
 /// The keys that one slice visits, in about a millisecond.
 const SLICE_KEYS: usize = 16 * 1024;
 

@@ -1,11 +1,13 @@
 //! Answers queries from one state, so that every answer is as of one height.
 
-use leasehold_protocol::limits::{ECHO_BYTES, MAX_BATCH_DELEGATIONS, MAX_RECORDS};
+use leasehold_protocol::limits::{
+    MAX_BATCH_DELEGATIONS, MAX_DELEGATION_BYTES, MAX_KEY_BYTES, MAX_RECORD_BYTES, MAX_RECORDS,
+};
 use leasehold_protocol::{
     Answer, DelegationNumber, Error, LeaseId, PrincipalId, PublicKey, Query, check_limit,
 };
 
-use crate::listing::clamp_limit;
+use crate::listing::{MAX_PAGE_BYTES, clamp_limit};
 use crate::{Listing, State, Viewer};
 
 /// The delegations or outcomes of one page.
@@ -21,6 +23,7 @@ impl State {
 
     /// A listing can take long, so a server uses [`Listing`].
     pub fn answer_viewer(&self, query: &Query, viewer: Viewer<'_>) -> Result<Answer, Error> {
+        query.check_fields()?;
         let mut answer = self.compute_answer(query, viewer)?;
         match &mut answer {
             Answer::Delegations(infos) => {
@@ -49,10 +52,7 @@ impl State {
                 self.find_delegations(numbers, *with_keys)?
             }
             &Query::UnreachableDelegation(number) => self.find_delegations(&[number], false)?,
-            Query::StalledDelegations(numbers) => {
-                check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
-                Answer::Delegations(Vec::new())
-            }
+            Query::StalledDelegations(_) => Answer::Delegations(Vec::new()),
             Query::DelegationByName { owner, name } => {
                 let origin = self.find_name(*owner, name).map(|entry| entry.origin);
                 let number = origin.map(|origin| self.find_latest_number(origin));
@@ -80,7 +80,7 @@ impl State {
             Query::Outcomes { owner, after_cursor, limit } => {
                 self.list_outcomes(*owner, *after_cursor, clamp_limit(*limit, MAX_PAGE_ENTRIES)?)?
             }
-            Query::Leases(ids) => self.list_leases(ids.as_deref())?,
+            Query::Leases(ids) => self.list_leases(ids.as_deref()),
             Query::Receipt(id) => Answer::Receipt(self.find_receipt(id)),
             Query::Principals(key) => self.list_principals(key.as_ref()),
             Query::Quotas => Answer::Quotas(self.get_quota_report()),
@@ -90,10 +90,7 @@ impl State {
             &Query::ModulePart { owner, hash, offset, length } => Answer::ModulePart(
                 self.read_module_range(owner, hash, offset as usize, length as usize)?,
             ),
-            Query::Echo(bytes) => {
-                check_limit("the echo's size in bytes", bytes.len(), ECHO_BYTES)?;
-                Answer::Echo(bytes.clone())
-            }
+            Query::Echo(bytes) => Answer::Echo(bytes.clone()),
             Query::History(_) | Query::Recording(_) => {
                 return Err(leasehold_protocol::create_no_archive_error(&[]));
             }
@@ -106,7 +103,6 @@ impl State {
         numbers: &[DelegationNumber],
         with_keys: bool,
     ) -> Result<Answer, Error> {
-        check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)?;
         // This precedes the answer, which can copy a delegation's keys for each mention of it.
         let rows = numbers.iter().filter(|_| with_keys).filter_map(|&it| self.find_delegation(it));
         let key_count = rows.map(|row| row.lineage.count_keys().min(MAX_RECORDS)).sum();
@@ -129,13 +125,12 @@ impl State {
         Answer::DelegationPage { delegations: infos.collect(), has_more: numbers.next().is_some() }
     }
 
-    fn list_leases(&self, ids: Option<&[LeaseId]>) -> Result<Answer, Error> {
+    fn list_leases(&self, ids: Option<&[LeaseId]>) -> Answer {
         let Some(ids) = ids else {
-            return Ok(Answer::Leases(self.iterate_leases().map(|l| l.info.clone()).collect()));
+            return Answer::Leases(self.iterate_leases().map(|l| l.info.clone()).collect());
         };
-        check_limit("the number of leases", ids.len(), MAX_BATCH_DELEGATIONS)?;
         let leases = ids.iter().filter_map(|&id| self.find_lease(id));
-        Ok(Answer::Leases(leases.map(|lease| lease.info.clone()).collect()))
+        Answer::Leases(leases.map(|lease| lease.info.clone()).collect())
     }
 
     fn list_principals(&self, key: Option<&PublicKey>) -> Answer {
@@ -145,4 +140,45 @@ impl State {
         let row = self.find_principal(key).and_then(|id| self.principals.get_row(id.0.into()));
         Answer::Principals(row.map(|shared| shared.row.clone()).into_iter().collect())
     }
+}
+
+/// Returns about the greatest size of the answer to `query`, without reading any state.
+pub fn estimate_max_answer_bytes(query: &Query) -> usize {
+    const MAX_ANSWER_BYTES: usize = MAX_RECORDS * MAX_RECORD_BYTES;
+    const INFO_BYTES: usize = 16 * 1024;
+    const KEY_LIST_BYTES: usize = MAX_RECORDS * MAX_KEY_BYTES;
+    const ENTRY_BYTES: usize = 1024;
+    let count_entries = |limit: &u32| MAX_PAGE_ENTRIES.min(*limit as usize);
+    let byte_count = match query {
+        Query::Records(keys) => keys.len() * MAX_RECORD_BYTES,
+        // A scan holds the store's pages whatever its limit.
+        Query::ListRecords { .. } => MAX_PAGE_BYTES + MAX_RECORD_BYTES,
+        Query::Delegations { numbers, with_keys } => {
+            numbers.len() * (INFO_BYTES + usize::from(*with_keys) * KEY_LIST_BYTES)
+        }
+        Query::DelegationByName { .. } => INFO_BYTES + KEY_LIST_BYTES,
+        Query::ListDelegations { limit, .. } => count_entries(limit) * INFO_BYTES,
+        Query::Checkpoint(_) => MAX_DELEGATION_BYTES + KEY_LIST_BYTES,
+        Query::Outcomes { limit, .. } => count_entries(limit) * ENTRY_BYTES,
+        Query::Leases(Some(ids)) => ids.len() * ENTRY_BYTES,
+        // These copy a whole table, which only administrators and executors can grow.
+        Query::Leases(None) | Query::Principals(None) | Query::Quotas | Query::Groups => {
+            MAX_PAGE_BYTES
+        }
+        Query::DelegationByOrigin(_)
+        | Query::DelegationByKey(_)
+        | Query::UnreachableDelegation(_)
+        | Query::StalledDelegations(_)
+        | Query::Receipt(_)
+        | Query::Principals(Some(_))
+        | Query::Parameters
+        | Query::Group(_)
+        | Query::Programs(_)
+        | Query::ModulePart { .. }
+        | Query::Addition { .. }
+        | Query::Echo(_) => INFO_BYTES,
+        // An archive's readers have their own limits.
+        Query::History(_) | Query::Recording(_) => 0,
+    };
+    byte_count.min(MAX_ANSWER_BYTES)
 }

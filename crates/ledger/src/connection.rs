@@ -20,6 +20,8 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::NodeHandle;
+use crate::answer_budget::AnswerBudget;
+use crate::fair_permits::assign_client_host;
 use crate::operations::{OperationRequest, run_operation};
 use crate::runtimes::{move_task, spawn_movable};
 use crate::session_driver::SessionDriver;
@@ -41,6 +43,7 @@ const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What all connections other than those of executors share.
 pub(crate) struct AnonymousLimits {
+    pub answers: AnswerBudget,
     incomplete_frames: FrameBudget,
     /// One permit per byte of the payloads that are larger than two turns' output.
     unsent_bytes: Arc<Semaphore>,
@@ -61,6 +64,7 @@ impl AnonymousLimits {
             (limit - budget.count_available_bytes() as u64, limit)
         });
         Self {
+            answers: AnswerBudget::new(),
             incomplete_frames,
             unsent_bytes: watch_permits("unsent_answer_bytes", MAX_UNSENT_BYTES),
             unsent_watch_bytes: watch_permits("unsent_watch_bytes", MAX_UNSENT_BYTES),
@@ -73,7 +77,8 @@ impl AnonymousLimits {
 pub(crate) async fn accept_clients(node: NodeHandle, mut listener: Listener) {
     loop {
         let (stream, _) = listener.accept().await;
-        spawn_movable(serve_stream(node.clone(), stream));
+        let host = stream.find_peer_host();
+        spawn_movable(assign_client_host(host, serve_stream(node.clone(), stream)));
     }
 }
 
@@ -169,6 +174,7 @@ impl<T: Transport> Connection<T> {
         } else {
             tokio::task::yield_now().await;
         }
+        self.session.reserve_answer().await;
         let node = self.session.node.clone();
         let permit = match (self.has_read_store, self.is_expensive) {
             _ if self.is_watcher || self.session.is_executor() => None,
@@ -180,7 +186,7 @@ impl<T: Transport> Connection<T> {
         let result;
         (result, self.has_read_store) =
             run_turn(self.has_read_store, || self.fill_output(start_time));
-        self.session.release_view();
+        self.session.finish_turn();
         self.is_expensive = read_clock() - start_time >= EXPENSIVE_TURN_DURATION;
         drop(permit);
         // The requests before a malformed one still get their responses.

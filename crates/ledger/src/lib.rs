@@ -5,9 +5,11 @@
 //! signatures of what they pass to the sequencer.
 
 mod active_version;
+mod answer_budget;
 mod archive;
 mod connection;
 mod disposal;
+mod fair_permits;
 mod first_state;
 mod forwarded_listings;
 mod genesis_cache;

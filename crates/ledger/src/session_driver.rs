@@ -11,12 +11,13 @@ use futures_util::{FutureExt, StreamExt};
 use leasehold_consensus::LogIndex;
 use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
 use leasehold_os::read_clock;
-use leasehold_protocol::limits::BLOCK_TIME;
+use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{Consistency, Error, Query, Time};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::NodeHandle;
+use crate::answer_budget::UNRESERVED_ANSWER_BYTES;
 use crate::archive::HistoryQueries;
 use crate::forwarded_listings::{ForwardedListings, PageRequest};
 
@@ -37,6 +38,8 @@ pub(crate) struct SessionDriver {
     listings: Option<ForwardedListings>,
     /// The token of the last request, if that was `Authenticate`.
     next_token: Option<Bytes>,
+    /// Covers one answer at a time. It is released before every wait.
+    answer_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl SessionDriver {
@@ -44,6 +47,7 @@ impl SessionDriver {
         let connection = node.0.connection_count.fetch_add(1, Ordering::Relaxed);
         let mut session = Session::new(connection, nonce);
         session.has_archives = !node.get_config().archives.is_empty();
+        session.set_answer_limit(UNRESERVED_ANSWER_BYTES);
         Self {
             views: node.0.view.subscribe(),
             node,
@@ -55,6 +59,7 @@ impl SessionDriver {
             history_queries: None,
             listings: None,
             next_token: None,
+            answer_permit: None,
         }
     }
 
@@ -63,6 +68,7 @@ impl SessionDriver {
     }
 
     pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
+        let token_bytes = self.next_token.as_ref().map_or(0, Bytes::len);
         self.record_listing(&request, byte_count);
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
         if let LedgerRequest::Query {
@@ -72,8 +78,9 @@ impl SessionDriver {
         } = request
         {
             let queries = self.history_queries.get_or_insert_default();
-            let result = (self.session.take_token(view))
-                .and_then(|token| queries.add_query(&self.node, (id, consistency), (query, token)));
+            let result = self.session.take_token(view).and_then(|token| {
+                queries.add_query(&self.node, (id, consistency), (query, token), token_bytes)
+            });
             if let Err(error) = result {
                 self.session.handle_response(LedgerResponse::Refused { id, error });
             }
@@ -87,7 +94,9 @@ impl SessionDriver {
     fn record_listing(&mut self, request: &LedgerRequest, byte_count: usize) {
         let token = self.next_token.take();
         match request {
-            LedgerRequest::Authenticate(token) => self.next_token = Some(token.clone()),
+            LedgerRequest::Authenticate(token) if token.len() <= MAX_TOKEN_BYTES => {
+                self.next_token = Some(token.clone());
+            }
             LedgerRequest::Query { id, consistency: Consistency::AtHeight(height), query } => {
                 let byte_count = byte_count + token.as_ref().map_or(0, Bytes::len);
                 let page = PageRequest { height: *height, query: query.clone(), token, byte_count };
@@ -98,7 +107,49 @@ impl SessionDriver {
         }
     }
 
+    /// The caller encodes the response before it asks for the next.
     pub fn poll_response(&mut self, now: Time) -> Option<LedgerResponse> {
+        self.poll_within_limit(now)
+            .or_else(|| self.try_reserve_answer().then(|| self.poll_within_limit(now))?)
+    }
+
+    /// Returns whether the answer limit has risen. An executor needs no reservation.
+    fn try_reserve_answer(&mut self) -> bool {
+        let Some(byte_count) = self.session.find_required_answer_bytes() else { return false };
+        if self.is_executor() {
+            self.session.set_answer_limit(byte_count);
+            return true;
+        }
+        self.set_answer_permit(None);
+        self.set_answer_permit(self.node.0.limits.answers.try_reserve_bytes(byte_count));
+        self.answer_permit.is_some()
+    }
+
+    /// Waits for the memory of the next deferred query, or refuses the deferred queries. Cancel-safe.
+    pub async fn reserve_answer(&mut self) {
+        if !self.try_reserve_answer()
+            && let Some(byte_count) = self.session.find_required_answer_bytes()
+        {
+            match self.node.0.limits.answers.reserve_bytes(byte_count).await {
+                Ok(permit) => self.set_answer_permit(Some(permit)),
+                Err(error) => self.session.refuse_deferred_queries(&error),
+            }
+        }
+    }
+
+    fn set_answer_permit(&mut self, permit: Option<OwnedSemaphorePermit>) {
+        let byte_count = permit.as_ref().map(OwnedSemaphorePermit::num_permits);
+        self.session.set_answer_limit(byte_count.unwrap_or(UNRESERVED_ANSWER_BYTES));
+        self.answer_permit = permit;
+    }
+
+    /// Releases what a session must not hold while it waits.
+    pub fn finish_turn(&mut self) {
+        self.release_view();
+        self.set_answer_permit(None);
+    }
+
+    fn poll_within_limit(&mut self, now: Time) -> Option<LedgerResponse> {
         if let Some(response) = self.responses.as_mut().and_then(|channel| channel.try_recv().ok())
         {
             self.session.handle_response(response);
@@ -172,9 +223,10 @@ impl SessionDriver {
     /// For a session with a single request. Cancel-safe.
     pub async fn receive_response(&mut self) -> LedgerResponse {
         loop {
+            self.reserve_answer().await;
             self.exchange_read_indexes();
             let response = self.poll_response(read_clock());
-            self.release_view();
+            self.finish_turn();
             match response {
                 Some(response) => return response,
                 None => self.wait_for_input().await,

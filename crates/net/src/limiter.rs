@@ -279,6 +279,10 @@ impl ConnectionPermit {
         self.id
     }
 
+    pub fn get_host(&self) -> IpAddr {
+        identify_host(self.address)
+    }
+
     /// Returns `None` unless the peer is a trusted proxy.
     pub fn get_proxied_connection(&self) -> Option<ProxiedConnection> {
         let Self { address: proxy, id, ref limiter, .. } = *self;
@@ -302,15 +306,15 @@ impl Drop for ConnectionPermit {
 
 impl ProxiedConnection {
     /// Counts the connection against the client of the request with `headers`, until the next call:
-    /// a proxy may reuse it for another client. Fails if that client's host is at its limit.
-    pub fn assign_client(&self, headers: &HeaderMap) -> Result<(), Error> {
+    /// a proxy may reuse it for another client. Returns that client's host, unless it is at its limit.
+    pub fn assign_client(&self, headers: &HeaderMap) -> Result<IpAddr, Error> {
         let Self { proxy, id, ref limiter } = *self;
         let address = find_client_address(&limiter.trusted_proxies, proxy, headers);
         let (host, mut table) = (identify_host(address), lock_table(&limiter.table));
         // An evicted connection has no entry, and is being closed.
         let Some(&old_host) = table.proxied_hosts.get(&id).filter(|&&old_host| old_host != host)
         else {
-            return Ok(());
+            return Ok(host);
         };
         if limiter.is_host_full(&table, address) {
             table.refusal_count += 1;
@@ -321,7 +325,7 @@ impl ProxiedConnection {
         let (_, eviction) = table.take_entry(old_host, id).expect("both maps have the connection");
         table.hosts.entry(host).or_default().insert(id, (address.to_canonical(), eviction));
         table.proxied_hosts.insert(id, host);
-        Ok(())
+        Ok(host)
     }
 }
 

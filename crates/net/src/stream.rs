@@ -49,6 +49,11 @@ impl Stream {
         self.permit.as_ref()?.get_proxied_connection()
     }
 
+    /// Returns the host that an accepted connection counts against, which for IPv6 is a /64.
+    pub fn find_peer_host(&self) -> Option<std::net::IpAddr> {
+        self.permit.as_ref().map(ConnectionPermit::get_host)
+    }
+
     /// Once the permit is dropped, the connection counts against no limit and is never evicted.
     pub fn take_permit(&mut self) -> Option<ConnectionPermit> {
         self.permit.take()

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{ECHO_BYTES, MAX_BATCH_DELEGATIONS, MAX_KEY_BYTES, MAX_NAME_BYTES};
 use crate::{
-    DelegationInfo, DelegationNumber, GroupId, GroupInfo, GroupReport, Height, KeyList, KeyTable,
-    LeaseId, LeaseInfo, NodeIndex, OutcomeEntry, Parameters, PrincipalId, PrincipalInfo, PublicKey,
-    QuotaReport, Receipt, RecordSet, Sequence, StateHash, TransactionId, Version,
+    DelegationInfo, DelegationNumber, Error, GroupId, GroupInfo, GroupReport, Height, KeyList,
+    KeyTable, LeaseId, LeaseInfo, NodeIndex, OutcomeEntry, Parameters, PrincipalId, PrincipalInfo,
+    PublicKey, QuotaReport, Receipt, RecordSet, RecordingSubject, Sequence, StateHash,
+    TransactionId, Version, check_limit,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,68 @@ pub enum Query {
 }
 
 impl Query {
+    /// Bounds every field of variable size. A node calls it before it queues the query.
+    ///
+    /// No record or delegation has an overlong key or name, so such a string keeps only its first
+    /// excess character, which gives the same answer.
+    pub fn bound_fields(&mut self) -> Result<(), Error> {
+        let truncate = |text: &mut String, max_bytes: usize| {
+            if text.len() > max_bytes {
+                *text = text[..text.ceil_char_boundary(max_bytes + 1)].to_owned();
+            }
+        };
+        match self {
+            Self::ListRecords { prefix, after, .. } => {
+                after.iter_mut().chain([prefix]).for_each(|key| truncate(key, MAX_KEY_BYTES));
+            }
+            Self::DelegationByName { name, .. } => truncate(name, MAX_NAME_BYTES),
+            Self::DelegationByKey(key) => truncate(key, MAX_KEY_BYTES),
+            _ => {}
+        }
+        self.check_fields()
+    }
+
+    /// The part of [`bound_fields`](Self::bound_fields) that can refuse the query.
+    pub fn check_fields(&self) -> Result<(), Error> {
+        match self {
+            Self::Delegations { numbers, .. } | Self::StalledDelegations(numbers) => {
+                check_limit("the number of delegations", numbers.len(), MAX_BATCH_DELEGATIONS)
+            }
+            Self::Leases(Some(ids)) => {
+                check_limit("the number of leases", ids.len(), MAX_BATCH_DELEGATIONS)
+            }
+            Self::Echo(bytes) => check_limit("the echo's size in bytes", bytes.len(), ECHO_BYTES),
+            Self::History(query) => query.check_fields(),
+            Self::Recording(query) => match &query.subject {
+                RecordingSubject::Name(name) => {
+                    check_limit("the name's size in bytes", name.len(), MAX_NAME_BYTES)
+                }
+                RecordingSubject::Origin(_) => Ok(()),
+            },
+            // `bound_fields` truncates these.
+            Self::ListRecords { .. } | Self::DelegationByName { .. } | Self::DelegationByKey(_) => {
+                Ok(())
+            }
+            // A `KeyList` is valid by construction.
+            Self::Records(_)
+            | Self::ListDelegations { .. }
+            | Self::Checkpoint(_)
+            | Self::Outcomes { .. }
+            | Self::Leases(None)
+            | Self::Receipt(_)
+            | Self::Principals(_)
+            | Self::Parameters
+            | Self::DelegationByOrigin(_)
+            | Self::Quotas
+            | Self::Group(_)
+            | Self::Groups
+            | Self::Programs(_)
+            | Self::ModulePart { .. }
+            | Self::Addition { .. }
+            | Self::UnreachableDelegation(_) => Ok(()),
+        }
+    }
+
     /// Whether the answer can depend on who reads it.
     pub fn may_be_private(&self) -> bool {
         matches!(

@@ -28,14 +28,34 @@ pub(super) struct Answers {
     scan: Option<Scan>,
     /// The listings that start when `scan` has ended.
     waiting: VecDeque<Read>,
+    /// The memory that the driver has reserved for the next answer.
+    pub max_answer_bytes: Option<usize>,
+    /// The reads whose answer could exceed it.
+    deferred: VecDeque<Read>,
 }
 
 impl Answers {
     pub fn has_work(&self) -> bool {
-        self.scan.is_some() || !self.waiting.is_empty()
+        self.scan.is_some() || !self.waiting.is_empty() || !self.deferred.is_empty()
     }
 
-    /// `read` has a query that `view` may answer. Returns `None` if `poll_listing` has the result.
+    fn exceeds_limit(&self, read: &Read) -> bool {
+        self.max_answer_bytes.is_some_and(|limit| read.estimate_answer_bytes() > limit)
+    }
+
+    pub fn find_required_bytes(&self) -> Option<usize> {
+        let next = self.deferred.front().or(self.scan.as_ref().map(|scan| &scan.read))?;
+        self.exceeds_limit(next).then(|| next.estimate_answer_bytes())
+    }
+
+    pub fn take_deferred(&mut self) -> VecDeque<Read> {
+        match self.deferred.is_empty() {
+            true => self.scan.take().map(|scan| scan.read).into_iter().collect(),
+            false => std::mem::take(&mut self.deferred),
+        }
+    }
+
+    /// `read` has a query that `view` may answer. Returns `None` if `poll_queued` has the result.
     pub fn start_read(
         &mut self,
         view: &View,
@@ -45,6 +65,10 @@ impl Answers {
         let query = read.query.as_ref().expect("the caller checked it");
         if matches!(query, Query::ListRecords { .. }) && self.scan.is_some() {
             self.waiting.push_back(read);
+            return None;
+        }
+        if self.exceeds_limit(&read) {
+            self.deferred.push_back(read);
             return None;
         }
         let (state, token) = match select_state(view, &read, tokens) {
@@ -72,13 +96,19 @@ impl Answers {
         Some((read, result))
     }
 
-    /// Scans one slice.
-    pub fn poll_listing(
+    /// Starts one deferred read, or scans one slice.
+    pub fn poll_queued(
         &mut self,
         now: Time,
         view: &View,
         tokens: &mut Tokens,
     ) -> Option<(Read, AnswerResult)> {
+        if self.find_required_bytes().is_some() {
+            return None;
+        }
+        if let Some(read) = self.deferred.pop_front() {
+            return self.start_read(view, read, tokens);
+        }
         let Some(Scan { read, listing, state, token }) = &mut self.scan else {
             let read = self.waiting.pop_front()?;
             return self.start_read(view, read, tokens);

@@ -20,7 +20,6 @@ use bytes::Bytes;
 use identity::Identity;
 use leasehold_consensus::LogIndex;
 use leasehold_ledger_state::has_payload;
-use leasehold_protocol::limits::MAX_BATCH_DELEGATIONS;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
 use leasehold_protocol::{
@@ -171,7 +170,10 @@ impl Session {
                 let answer = Answer::ModelPart(part.unwrap_or_default());
                 return self.responses.push_back(LedgerResponse::Answer { id, height, answer });
             }
-            LedgerRequest::Query { id, consistency, query } => {
+            LedgerRequest::Query { id, consistency, mut query } => {
+                if let Err(error) = query.bound_fields() {
+                    return self.responses.push_back(LedgerResponse::Refused { id, error });
+                }
                 if let Query::UnreachableDelegation(number) = query
                     && let Ok(Some(token)) = self.tokens.verify_token(token.as_ref(), &view.state)
                     && let Some(lease) = view.state.find_reported_lease(number, &token)
@@ -235,6 +237,21 @@ impl Session {
     /// `index` is `None` if the request failed. A result also applies to all earlier batches.
     pub fn handle_read_index(&mut self, batch: ReadBatchId, index: Option<LogIndex>) {
         self.reads.handle_read_index(batch, index);
+    }
+
+    /// Defers the queries whose answer can exceed `byte_count`. The default has no limit.
+    pub fn set_answer_limit(&mut self, byte_count: usize) {
+        self.reads.answers.max_answer_bytes = Some(byte_count);
+    }
+
+    /// Returns the answer limit that the next deferred query needs, if the present one is lower.
+    pub fn find_required_answer_bytes(&self) -> Option<usize> {
+        self.reads.answers.find_required_bytes()
+    }
+
+    pub fn refuse_deferred_queries(&mut self, error: &Error) {
+        let refuse = |id| LedgerResponse::Refused { id, error: error.clone() };
+        self.responses.extend(self.reads.take_deferred().into_iter().map(refuse));
     }
 
     /// Ends the session. The driver still takes its commands.
@@ -350,8 +367,7 @@ fn create_stall_report(
     numbers: &[DelegationNumber],
     token: &Token,
 ) -> Option<Command> {
-    let candidates = numbers.iter().take(MAX_BATCH_DELEGATIONS);
-    let (leases, numbers): (Vec<_>, _) = candidates
+    let (leases, numbers): (Vec<_>, _) = (numbers.iter())
         .filter_map(|&number| Some((view.state.find_reported_lease(number, token)?, number)))
         .unzip();
     Some(Command::ReportStall { lease: *leases.first()?, numbers })

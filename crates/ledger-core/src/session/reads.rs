@@ -41,6 +41,10 @@ pub(super) struct Read {
 }
 
 impl Read {
+    pub fn estimate_answer_bytes(&self) -> usize {
+        self.query.as_ref().map_or(0, leasehold_ledger_state::estimate_max_answer_bytes)
+    }
+
     /// A restore can have released the state since the read arrived.
     pub fn check_view(&self, view: &View) -> Result<(), Error> {
         view.check_recovered()?;
@@ -67,7 +71,7 @@ pub(super) struct Reads {
     poll_heights: BTreeMap<u64, Height>,
     poll_count: u64,
     open_batch: ReadBatchId,
-    answers: Answers,
+    pub answers: Answers,
     pending_bytes: usize,
 }
 
@@ -227,8 +231,15 @@ impl Reads {
                 }
             }
         }
-        let (read, result) = self.answers.poll_listing(now, view, tokens)?;
+        let (read, result) = self.answers.poll_queued(now, view, tokens)?;
         Some(self.complete_query(&read, result))
+    }
+
+    /// Removes the queries that wait for a higher answer limit.
+    pub fn take_deferred(&mut self) -> Vec<RequestId> {
+        let reads = self.answers.take_deferred();
+        self.pending_bytes -= reads.iter().map(|read| read.byte_count).sum::<usize>();
+        reads.iter().map(|read| read.id).collect()
     }
 
     fn complete_query(&mut self, read: &Read, result: AnswerResult) -> ReadResult {

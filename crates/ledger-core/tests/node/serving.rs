@@ -425,3 +425,57 @@ fn passes_only_a_writers_report_of_an_unreachable_executor_on_to_it() {
         assert_eq!(node.take_responses(EXECUTOR).contains(&report), is_passed, "{token:?}");
     }
 }
+
+fn send_local_query(node: &mut Node, id: u64, query: Query) {
+    let consistency = Consistency::MinHeight(Height(0));
+    node.send_request(ALICE, LedgerRequest::Query { id, consistency, query });
+}
+
+#[test]
+fn query_waits_for_its_answer_limit_and_delays_no_smaller_one() {
+    let mut node = Node::start_leading();
+    let create_read = |count| Query::Records(KeyList::new(vec!["a"; count]).unwrap());
+    let listing = Query::ListRecords { prefix: String::new(), after: None, limit: 1 };
+    let numbers = vec![DelegationNumber(1); 256];
+    for query in [create_read(1024), listing, Query::Delegations { numbers, with_keys: true }] {
+        node.sessions[ALICE].set_answer_limit(64 << 10);
+        (1..=2).for_each(|id| send_local_query(&mut node, id, query.clone()));
+        send_local_query(&mut node, 3, create_read(1));
+        assert!(matches!(node.take_responses(ALICE)[..], [LedgerResponse::Answer { id: 3, .. }]));
+        let byte_count = node.sessions[ALICE].find_required_answer_bytes().unwrap();
+        assert!(byte_count >= 4 << 20, "{byte_count}");
+
+        let (view, session) = (node.get_view(), &mut node.sessions[ALICE]);
+        session.set_answer_limit(byte_count);
+        let response = session.poll_response(node.now, &view);
+        assert!(matches!(response, Some(LedgerResponse::Answer { id: 1, .. })));
+        session.refuse_deferred_queries(&leasehold_protocol::Error::SlowConsumer);
+        assert_eq!(node.take_kinds(ALICE), ["slow_consumer"]);
+        assert_eq!(node.sessions[ALICE].get_deadline(), None);
+    }
+}
+
+#[test]
+fn refuses_an_overlong_list_before_it_waits() {
+    let mut node = Node::start_leading();
+    let query =
+        Query::Delegations { numbers: vec![DelegationNumber(1); 500_000], with_keys: false };
+    let consistency = Consistency::Linearizable;
+    node.send_request(ALICE, LedgerRequest::Query { id: 1, consistency, query });
+    assert_eq!(node.take_kinds(ALICE), ["too_large"]);
+}
+
+#[test]
+fn truncates_an_overlong_cursor_without_changing_the_page() {
+    let mut node = Node::start_leading();
+    let keys = ["a".repeat(256), "b".to_owned()];
+    keys.iter().for_each(|key| node.submit_body(BOB, create_write(key, b"1")));
+    node.run_block();
+    let after = Some(keys[0].clone() + &"é".repeat(500_000));
+    let mut query = Query::ListRecords { prefix: String::new(), after, limit: 10 };
+    let expected = node.get_view().state.answer_query(&query).unwrap();
+    assert!(matches!(&expected, Answer::Listing { keys, .. } if keys.iter().eq(["b"])));
+    query.bound_fields().unwrap();
+    assert!(matches!(&query, Query::ListRecords { after: Some(it), .. } if it.capacity() == 258));
+    assert_eq!(node.get_view().state.answer_query(&query).unwrap(), expected);
+}

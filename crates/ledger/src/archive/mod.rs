@@ -4,6 +4,7 @@ mod log_retention;
 mod metrics;
 mod peers;
 mod queries;
+mod readers;
 mod recordings;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_log};
 pub(crate) use self::queries::HistoryQueries;
+use self::readers::Readers;
 use self::recordings::RecordingsHandle;
 use crate::NodeHandle;
 
@@ -38,8 +40,7 @@ pub(crate) struct ArchiveHandle {
     pub archive: Arc<Archive>,
     inputs: Sender<Input>,
     recordings: RecordingsHandle,
-    /// One permit for each thread that may read the disk.
-    readers: Arc<Semaphore>,
+    readers: Arc<Readers>,
     unsent_bytes: Arc<Semaphore>,
 }
 
@@ -78,7 +79,7 @@ impl ArchiveHandle {
             archiver.run(peers).context("cannot write the archive").unwrap_or_else(report_failure);
         })?;
         let reader_count = (thread::available_parallelism()?.get() / 2).clamp(2, 16);
-        let readers = Arc::new(Semaphore::new(reader_count));
+        let readers = Arc::new(Readers::new(reader_count));
         let unsent_bytes =
             leasehold_metrics::watch_permits("unsent_history_bytes", MAX_UNSENT_BYTES);
         Ok(Some(Self { archive, inputs, recordings, readers, unsent_bytes }))

@@ -8,7 +8,6 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use leasehold_archive::Progress;
-use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{LedgerResponse, RequestId};
 use leasehold_protocol::{
     Answer, Change, ChangePage, Consistency, Counter, Error, Height, HistoryQuery, Query, Token,
@@ -18,11 +17,12 @@ use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use super::ArchiveHandle;
+use super::readers::{PendingBytes, ReadKind, report_overload};
 use crate::NodeHandle;
+use crate::fair_permits::get_client_host;
 
 /// After this time without its block, a consumer should try another archive.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PENDING_QUERIES: usize = 1024;
 /// A larger page counts against `ArchiveHandle::unsent_bytes` until its connection takes it.
 const SMALL_PAGE_BYTES: usize = 64 * 1024;
 
@@ -31,6 +31,7 @@ const SMALL_PAGE_BYTES: usize = 64 * 1024;
 #[derive(Default)]
 pub(crate) struct HistoryQueries {
     pending: FuturesUnordered<BoxFuture<'static, LedgerResponse>>,
+    pending_bytes: PendingBytes,
     reader: Arc<Mutex<()>>,
 }
 
@@ -40,14 +41,14 @@ impl HistoryQueries {
         node: &NodeHandle,
         (id, consistency): (RequestId, Consistency),
         (query, token): (Query, Option<Arc<Token>>),
+        token_bytes: usize,
     ) -> Result<(), Error> {
-        if self.pending.len() >= MAX_PENDING_QUERIES {
-            return Err(report_overload(format!(
-                "the connection has {MAX_PENDING_QUERIES} pending history queries"
-            )));
-        }
+        let readers = &node.get_archive()?.readers;
+        query.check_fields()?;
+        let reservation = self.pending_bytes.reserve_query(readers, token_bytes)?;
         let (node, reader) = (node.clone(), self.reader.clone());
         let answer = async move {
+            let _reservation = reservation;
             match query {
                 Query::History(query) => {
                     node.prepare_history_query(consistency, &query, true).await?;
@@ -154,7 +155,11 @@ impl NodeHandle {
         query: HistoryQuery,
     ) -> Result<(Height, ChangePage), Error> {
         let archive = self.get_archive()?.archive.clone();
-        self.run_disk_read(move || {
+        let kind = match query {
+            HistoryQuery::Changes { .. } => ReadKind::Changes,
+            HistoryQuery::Records { .. } | HistoryQuery::Key { .. } => ReadKind::Scan,
+        };
+        self.run_disk_read(kind, move || {
             let (height, page) = archive.answer_query(&query)?;
             let changes = page.blocks.iter().flat_map(|block| &block.changes);
             let byte_count = changes.map(|change| size_of::<Change>() + change.count_bytes()).sum();
@@ -166,14 +171,16 @@ impl NodeHandle {
     /// `read` returns a page and its size.
     pub(super) async fn run_disk_read<T: Send + 'static>(
         &self,
+        kind: ReadKind,
         read: impl FnOnce() -> Result<(T, usize), Error> + Send + 'static,
     ) -> Result<T, Error> {
         let ArchiveHandle { readers, unsent_bytes, .. } = self.get_archive()?;
-        let (readers, unsent_bytes) = (readers.clone(), unsent_bytes.clone());
+        let (readers, unsent_bytes, host) =
+            (readers.clone(), unsent_bytes.clone(), get_client_host());
         // Nothing polls the caller while its client does not read, so it must hold no reader's permit.
         let mut task = JoinSet::new();
         task.spawn(async move {
-            let permit = readers.acquire_owned().await;
+            let permit = readers.acquire_thread(kind, host).await?;
             let read = move || (read(), permit).0;
             let (page, byte_count) = spawn_blocking(read).await.unwrap_or_else(report_shutdown)?;
             let charged_bytes = if byte_count > SMALL_PAGE_BYTES { byte_count as u32 } else { 0 };
@@ -184,10 +191,6 @@ impl NodeHandle {
         let result = task.join_next().await.expect("the set has a task");
         result.unwrap_or_else(report_shutdown).map(|(page, _charge)| page)
     }
-}
-
-fn report_overload(reason: String) -> Error {
-    Error::Overloaded { reason, retry_after_ms: BLOCK_TIME.as_millis() as u32 }
 }
 
 /// A node aborts at a panic, so only its runtime's end fails a task.

@@ -27,6 +27,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::peers::{ArchiveClient, create_clients, create_recording_peers};
+use super::readers::ReadKind;
 use crate::NodeHandle;
 use crate::operations::OperationRequest;
 use crate::transport::{Closed, Transport};
@@ -336,7 +337,7 @@ impl NodeHandle {
             };
             let reading = {
                 let _reader = reader.lock().await;
-                self.run_disk_read(read).await?
+                self.run_disk_read(ReadKind::Recording, read).await?
             };
             let now = Instant::now();
             let delay = match reading {

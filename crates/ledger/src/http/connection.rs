@@ -22,7 +22,8 @@ pub(super) async fn serve_connection(
     stream.set_write_timeout(WRITE_TIMEOUT);
     let meter = InputMeter::default();
     let proxied = stream.get_proxied_connection();
-    let stream = LimitedStream { stream, meter: meter.clone(), large_inputs };
+    let stream =
+        LimitedStream { stream, meter: meter.clone(), large_inputs, linger_deadline: None };
     let result = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(FRAME_TIMEOUT)

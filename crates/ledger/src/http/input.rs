@@ -1,6 +1,7 @@
 //! The limits on the input that an HTTP connection may hold in memory, and on its duration.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
@@ -22,6 +23,8 @@ const MAX_BODY_BYTES: usize = MAX_TRANSACTION_BYTES / 2 * 3;
 /// A request or WebSocket message above this size needs one of `MAX_LARGE_INPUTS` permits.
 const SMALL_INPUT_BYTES: usize = 32 * 1024;
 pub(super) const MAX_LARGE_INPUTS: usize = 64;
+/// How long a closing connection discards the rest of a refused request.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Receives the whole body before the handler runs, within the limits on its size and duration.
 pub(super) async fn receive_body(body: Incoming) -> Result<Body, Error> {
@@ -70,6 +73,8 @@ pub(super) struct LimitedStream {
     pub stream: Stream,
     pub meter: InputMeter,
     pub large_inputs: Arc<Semaphore>,
+    /// Set once the output has been shut down.
+    pub linger_deadline: Option<Pin<Box<Sleep>>>,
 }
 
 /// Starts `deadline` unless it runs already, and fails once it has passed.
@@ -138,7 +143,22 @@ impl AsyncWrite for LimitedStream {
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    /// Waits for the client's end of the input. A close with unread input resets the connection,
+    /// which can destroy the response, and which a proxy takes for a failure of this node.
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { stream, meter, linger_deadline, .. } = self.get_mut();
+        if linger_deadline.is_none() {
+            ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
+            meter.finish_input();
+        }
+        let mut bytes = [MaybeUninit::uninit(); SMALL_INPUT_BYTES];
+        while check_deadline(linger_deadline, LINGER_TIMEOUT, context).is_ok() {
+            let mut buffer = ReadBuf::uninit(&mut bytes);
+            let result = ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer));
+            if result.is_err() || buffer.filled().is_empty() {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 }

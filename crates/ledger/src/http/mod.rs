@@ -44,6 +44,7 @@ use self::error::ApiError;
 use self::server::Server;
 use self::service::Service;
 use crate::NodeHandle;
+use crate::fair_permits::assign_client_host;
 use crate::runtimes::spawn_movable;
 
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
@@ -75,11 +76,9 @@ pub(crate) fn start_http_server(
     runtime.spawn(async move {
         loop {
             let (stream, _) = listener.accept().await;
-            spawn_movable(connection::serve_connection(
-                stream,
-                service.clone(),
-                large_inputs.clone(),
-            ));
+            let host = stream.find_peer_host();
+            let task = connection::serve_connection(stream, service.clone(), large_inputs.clone());
+            spawn_movable(assign_client_host(host, task));
         }
     });
     Ok(runtime)

@@ -24,6 +24,7 @@ use super::input::{InputMeter, receive_body};
 use super::records::{RECORDS_PATH, get_records};
 use super::server::Server;
 use super::streams::{is_event_source, keep_reconnecting};
+use crate::fair_permits::set_client_host;
 
 pub(super) struct Service {
     server: Arc<Server>,
@@ -68,7 +69,8 @@ impl Service {
     ) -> ApiResult {
         let (mut head, body) = request.into_parts();
         // Before the body, which a client can withhold to occupy the connection.
-        let body = match proxied.map(|connection| connection.assign_client(&head.headers)) {
+        let host = proxied.map(|connection| connection.assign_client(&head.headers));
+        let body = match host.map(|host| host.map(set_client_host)) {
             Some(Err(error)) => Err(error),
             _ => receive_body(body).await,
         };

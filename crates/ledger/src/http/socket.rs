@@ -23,6 +23,7 @@ use super::input::InputMeter;
 use super::server::Shared;
 use crate::NodeHandle;
 use crate::connection::Connection;
+use crate::fair_permits::{assign_client_host, get_client_host};
 use crate::runtimes::spawn_movable;
 use crate::transport::{Closed, Transport};
 
@@ -35,12 +36,12 @@ pub(super) async fn open_socket(
 ) -> ApiResult {
     let response = create_response_with_body(&request, Body::empty).map_err(to_upgrade_error)?;
     let permit = server.admit_stream()?;
-    spawn_movable(async move {
+    spawn_movable(assign_client_host(get_client_host(), async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {
             serve_socket(server.node.clone(), TokioIo::new(stream), meter).await;
         }
         drop(permit);
-    });
+    }));
     Ok(response)
 }
 
