@@ -1,5 +1,6 @@
 //! What the archiver shares with the threads that serve clients.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
@@ -13,10 +14,12 @@ use crate::files::{is_corruption, remove_directory, sync_directory};
 use crate::{History, RecoveryStream};
 
 const HISTORY_DIRECTORY: &str = "history";
-/// A history until it has its whole first view.
+/// A history until it is installed.
 const NEW_DIRECTORY: &str = "history.new";
 /// The last history that had a hole or was corrupt. Nothing reads it, but it may be the only copy.
 const REPLACED_DIRECTORY: &str = "history.replaced";
+/// The same, if `REPLACED_DIRECTORY` has more than twice its size.
+const SHORT_REPLACED_DIRECTORY: &str = "history.replaced.short";
 const BLOCK_DIRECTORY: &str = "blocks";
 
 #[derive(Clone, Debug)]
@@ -48,8 +51,8 @@ pub struct Archive {
     history: RwLock<Option<History>>,
     pub(crate) blocks: BlockStore,
     pub(crate) progress: watch::Sender<Progress>,
-    /// A read has found corruption in the history.
-    pub(crate) is_corrupt: AtomicBool,
+    /// A read has found corruption in the history's index.
+    pub(crate) is_index_corrupt: AtomicBool,
     read_error_count: AtomicU64,
 }
 
@@ -65,7 +68,7 @@ impl Archive {
             settings,
             history: RwLock::default(),
             progress: watch::Sender::default(),
-            is_corrupt: false.into(),
+            is_index_corrupt: false.into(),
             read_error_count: 0.into(),
         };
         archive.read_error_count.store(archive.blocks.count_corrupt_runs(), Ordering::Relaxed);
@@ -101,7 +104,8 @@ impl Archive {
             return Err(Error::Unavailable("this archive has no history yet".to_owned()));
         };
         history.answer_query(query).unwrap_or_else(|error| {
-            self.is_corrupt.fetch_or(is_corruption(&error), Ordering::Relaxed);
+            let reads_index = !matches!(query, HistoryQuery::Changes { .. });
+            self.is_index_corrupt.fetch_or(reads_index && is_corruption(&error), Ordering::Relaxed);
             Err(self.report_read_error(&error))
         })
     }
@@ -134,34 +138,46 @@ impl Archive {
         Ok(())
     }
 
-    /// Keeps the current history, if there is one, until `write_records` has succeeded.
-    pub(crate) fn replace_history(
+    /// Creates a history beside the current one, about which its errors say nothing.
+    pub(crate) fn create_history(
         &self,
         height: Height,
         write_records: impl FnOnce(
             &mut dyn FnMut(leasehold_protocol::Change) -> io::Result<()>,
         ) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let directory = &self.settings.directory;
-        let new_directory = directory.join(NEW_DIRECTORY);
-        remove_directory(&new_directory)?;
-        History::create(&new_directory, (self.settings.chain_id, height), write_records)?;
-        let last_height = self.lock_history().as_ref().map(History::get_last_height);
-        if let Some(last_height) = last_height {
-            self.discard_history(&format!("nobody has the changes after height {last_height}"))?;
+    ) -> io::Result<History> {
+        let Settings { ref directory, chain_id, max_history_bytes, .. } = self.settings;
+        let directory = directory.join(NEW_DIRECTORY);
+        remove_directory(&directory)?;
+        History::create(&directory, (chain_id, height), write_records)
+            .and_then(|()| History::open(&directory, chain_id, max_history_bytes))
+            .map_err(io::Error::other)
+    }
+
+    /// `history` is the result of `create_history`. `cause` says why it replaces the current one.
+    pub(crate) fn install_history(&self, history: History, cause: &dyn Display) -> io::Result<()> {
+        history.sync_blocks()?;
+        drop(history);
+        if self.lock_history().is_some() {
+            self.discard_history(cause)?;
         }
-        fs::rename(new_directory, directory.join(HISTORY_DIRECTORY))?;
+        let directory = &self.settings.directory;
+        fs::rename(directory.join(NEW_DIRECTORY), directory.join(HISTORY_DIRECTORY))?;
         sync_directory(directory)?;
         self.open_history()
     }
 
-    pub(crate) fn discard_history(&self, cause: &dyn std::fmt::Display) -> io::Result<()> {
+    pub(crate) fn discard_history(&self, cause: &dyn Display) -> io::Result<()> {
         let directory = &self.settings.directory;
-        let replaced_directory = directory.join(REPLACED_DIRECTORY);
+        let [byte_count, replaced_bytes] = [HISTORY_DIRECTORY, REPLACED_DIRECTORY]
+            .map(|name| History::count_stored_bytes(&directory.join(name)));
+        let is_short = byte_count < replaced_bytes / 2;
+        let replaced_directory =
+            directory.join(if is_short { SHORT_REPLACED_DIRECTORY } else { REPLACED_DIRECTORY });
         tracing::error!(%cause, "moving the history to {}", replaced_directory.display());
         // No reader and no thread of the index may use the old path afterwards.
         drop(self.history.write().expect("no holder of the lock panics").take());
-        self.is_corrupt.store(false, Ordering::Relaxed);
+        self.is_index_corrupt.store(false, Ordering::Relaxed);
         remove_directory(&replaced_directory)?;
         fs::rename(directory.join(HISTORY_DIRECTORY), replaced_directory)?;
         sync_directory(directory)

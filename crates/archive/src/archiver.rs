@@ -1,5 +1,7 @@
 //! The thread that stores an archive's blocks and their changes, and fills a hole from a peer.
 
+mod replacement;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -9,23 +11,22 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use leasehold_ledger_core::BlockRecord;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
-use leasehold_protocol::{ArchiveStatus, ChangeBlock, Error, Height, HistoryQuery, NodeIndex};
+use leasehold_protocol::{ArchiveStatus, ChangeBlock, Error, Height, NodeIndex};
 
-use crate::copying::{BlockAssembler, Peer, Plan, choose_plan};
-use crate::files::is_corruption;
+use self::replacement::Replacement;
+use crate::copying::{Peer, StartRegistry};
+use crate::files::{create_corruption_error, is_corruption};
+use crate::history::MAX_UNSYNCED_BLOCKS;
 use crate::{Archive, History, Progress};
 
 const INPUT_QUEUE_LENGTH: usize = 8;
 /// While it copies, the archiver keeps this many blocks, of which one continues the copy.
 const MAX_PENDING_BLOCKS: usize = 16;
-const MAX_UNSYNCED_BLOCKS: usize = 8;
 // A restarted node replays at least that many blocks, so a crash leaves no hole.
 const _: () = assert!(
     INPUT_QUEUE_LENGTH + MAX_PENDING_BLOCKS + MAX_UNSYNCED_BLOCKS < FEED_RETENTION_BLOCKS as usize
 );
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A corrupt history is replaced once a peer serves, which is checked this often.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
 /// What a sync expires beyond the changes that it adds, so that a backlog delays no consumer.
 const EXPIRY_QUOTA: usize = 20_000;
 
@@ -64,13 +65,11 @@ pub struct Archiver {
     release: Option<Sender<()>>,
     chain_start: Height,
     fetch_ledger_height: FetchLedgerHeight,
-    /// The ledger's height once all archives lacked history, which no consumer's height exceeds.
-    max_served_height: Option<Height>,
+    start_registry: Arc<dyn StartRegistry>,
     is_serving: bool,
     lacks_history: bool,
-    /// How far above a peer's oldest height a copy starts, so that the view outlasts its transfer.
-    view_margin: u64,
-    repair_time: Instant,
+    replacement: Replacement,
+    is_repairing_log: bool,
     unsynced_block_count: usize,
     unsynced_change_count: usize,
     log_index: u64,
@@ -83,6 +82,7 @@ impl Archiver {
         archive: Arc<Archive>,
         index: NodeIndex,
         fetch_ledger_height: FetchLedgerHeight,
+        start_registry: Arc<dyn StartRegistry>,
     ) -> (Self, Sender<Input>) {
         let (sender, inputs) = crossbeam_channel::bounded(INPUT_QUEUE_LENGTH);
         let archiver = Self {
@@ -93,11 +93,11 @@ impl Archiver {
             release: None,
             chain_start: Height::MAX,
             fetch_ledger_height,
-            max_served_height: None,
+            start_registry,
             is_serving: false,
             lacks_history: false,
-            view_margin: 0,
-            repair_time: Instant::now(),
+            replacement: Replacement::default(),
+            is_repairing_log: false,
             unsynced_block_count: 0,
             unsynced_change_count: 0,
             log_index: 0,
@@ -109,6 +109,10 @@ impl Archiver {
 
     /// Returns when the inputs end, or when the disk cannot be used.
     pub fn run(mut self, mut peers: Vec<Box<dyn Peer>>) -> io::Result<()> {
+        tracing::info!("asking the voters where the history starts");
+        while self.start_registry.find_start_height().is_none() {
+            std::thread::sleep(POLL_INTERVAL / 10);
+        }
         loop {
             let result = match self.run_step(&mut peers) {
                 Err(Interruption::Peer(error)) => {
@@ -131,36 +135,59 @@ impl Archiver {
     }
 
     fn run_step(&mut self, peers: &mut [Box<dyn Peer>]) -> Result<(), Interruption> {
-        let Some((log_index, block)) = self.pending.front().cloned() else {
+        let oldest_height = self.lock_history().0.as_ref().map(History::get_oldest_height);
+        let start_height = self.get_start_height();
+        if oldest_height.is_some_and(|oldest_height| oldest_height < start_height) {
+            self.discard_history(&format!("another history has started at height {start_height}"))?;
+        }
+        let Some((_, block)) = self.pending.front().cloned() else {
             if self.inputs.is_empty() || self.release.is_some() {
                 self.sync_blocks()?;
-                self.repair_history(peers)?;
+                self.repair_index(peers)?;
+            }
+            if !self.pending.is_empty() || (self.is_repairing_log && self.is_idle()) {
+                return Ok(());
             }
             self.complete_release()?;
             return self.receive_input(self.inputs.recv().ok());
         };
-        match self.find_last_height() {
-            Some(last_height) if block.height <= last_height + 1 => {
-                (self.is_serving, self.lacks_history) = (true, false);
-                if block.height > last_height {
-                    let changes = block.effects.compute_changes(self.lock_history().get())?;
-                    let (height, sealed_unix_ms) = (block.height, block.sealed_unix_ms);
-                    self.append_block(&ChangeBlock { height, sealed_unix_ms, changes })?;
-                }
-                self.pending.pop_front();
-                self.log_index = log_index;
-                self.unsynced_block_count += 1;
-                if self.unsynced_block_count >= MAX_UNSYNCED_BLOCKS {
-                    self.sync_blocks()?;
-                }
-                Ok(())
-            }
-            None if block.height == self.chain_start + 1 => self.start_history(&block),
-            _ => {
-                drop(block);
-                self.fill_hole(peers)
-            }
+        if self.store_next_block()? {
+            return Ok(());
         }
+        if self.find_last_height().is_none() && self.can_start_from_first_state(&block) {
+            return self.start_history(&block);
+        }
+        drop(block);
+        self.fill_hole(peers)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.inputs.is_empty() && self.release.is_none()
+    }
+
+    fn get_start_height(&self) -> Height {
+        self.start_registry.find_start_height().expect("`run` has waited for it")
+    }
+
+    /// Returns false unless there is a pending block that the history has, or that continues it.
+    fn store_next_block(&mut self) -> io::Result<bool> {
+        let Some((log_index, block)) = self.pending.front().cloned() else { return Ok(false) };
+        let last_height = self.find_last_height().filter(|&last| block.height <= last + 1);
+        self.is_serving = last_height.is_some();
+        let Some(last_height) = last_height else { return Ok(false) };
+        self.lacks_history = false;
+        if block.height > last_height {
+            let changes = block.effects.compute_changes(self.lock_history().get())?;
+            let (height, sealed_unix_ms) = (block.height, block.sealed_unix_ms);
+            self.append_block(&ChangeBlock { height, sealed_unix_ms, changes })?;
+        }
+        self.pending.pop_front();
+        self.log_index = log_index;
+        self.unsynced_block_count += 1;
+        if self.unsynced_block_count >= MAX_UNSYNCED_BLOCKS {
+            self.sync_blocks()?;
+        }
+        Ok(true)
     }
 
     fn receive_input(&mut self, input: Option<Input>) -> Result<(), Interruption> {
@@ -187,7 +214,7 @@ impl Archiver {
         Ok(())
     }
 
-    /// Keeps the node running while the history has a hole.
+    /// Keeps the node running during a copy, and the history current unless it has a hole.
     fn receive_inputs(&mut self, duration: Duration) -> Result<(), Interruption> {
         let deadline = Instant::now() + duration;
         for received_count in 0.. {
@@ -199,115 +226,7 @@ impl Archiver {
                 Err(RecvTimeoutError::Timeout) => break,
                 input => self.receive_input(input.ok())?,
             }
-        }
-        Ok(())
-    }
-
-    fn fill_hole(&mut self, peers: &mut [Box<dyn Peer>]) -> Result<(), Interruption> {
-        let last_height = self.find_last_height();
-        if !std::mem::replace(&mut self.lacks_history, true) {
-            let height = self.pending[0].1.height;
-            tracing::warn!(?last_height, %height, "the history does not reach this node's blocks");
-        }
-        self.is_serving = false;
-        self.sync_blocks()?;
-        let statuses = Vec::from_iter(
-            peers.iter_mut().map(|peer| (peer.get_index(), peer.fetch_status().ok())),
-        );
-        let max_served_height = self.max_served_height.take();
-        match choose_plan((self.index, last_height), &statuses) {
-            Plan::CopyChanges { peer, last_height } => {
-                self.copy_changes(&mut *peers[peer], last_height)
-            }
-            Plan::CopyView { peer, oldest_height, last_height } => {
-                let height = (oldest_height + self.view_margin).min(last_height);
-                let result = self.copy_view(&mut *peers[peer], height);
-                if let Err(Interruption::Peer(Error::Gap { .. })) = result {
-                    self.view_margin = (2 * self.view_margin).max(2).min(last_height.0);
-                }
-                result.and_then(|()| self.copy_changes(&mut *peers[peer], last_height))
-            }
-            Plan::StartHistory => self.restart_history(max_served_height),
-            Plan::Wait => self.receive_inputs(POLL_INTERVAL),
-        }
-    }
-
-    /// A new history differs from a lost one in its locked records, so it starts above every height
-    /// of that one, and each of its consumers gets `gap`.
-    fn restart_history(&mut self, max_served_height: Option<Height>) -> Result<(), Interruption> {
-        let max_served_height = max_served_height
-            .map_or_else(&mut self.fetch_ledger_height, Ok)
-            .map_err(Interruption::Peer)?;
-        self.pending.retain(|(_, block)| block.height > max_served_height + 1);
-        if let Some((_, block)) = self.pending.front().cloned() {
-            return self.start_history(&block);
-        }
-        self.max_served_height = Some(max_served_height);
-        self.receive_inputs(POLL_INTERVAL)
-    }
-
-    /// Starts from the parent of `block`. The node waits meanwhile, and the voters keep their logs.
-    fn start_history(&mut self, block: &BlockRecord) -> Result<(), Interruption> {
-        let ([state, _], start_time) = (block.effects.get_states(), Instant::now());
-        let height = state.get_height();
-        self.archive.replace_history(height, |visit| state.visit_settled_records(visit))?;
-        tracing::info!(%height, duration = ?start_time.elapsed(), "started the history");
-        Ok(())
-    }
-
-    fn copy_view(&mut self, peer: &mut dyn Peer, height: Height) -> Result<(), Interruption> {
-        tracing::info!(peer = peer.get_index(), %height, "copying the settled view");
-        let mut interruption = None;
-        let result = self.archive.clone().replace_history(height, |visit| {
-            let mut copy_pages = || {
-                let mut after_key = None;
-                loop {
-                    let (prefix, height) = (String::new(), Some(height));
-                    let query =
-                        HistoryQuery::Records { prefix, height, after_key, limit: u32::MAX };
-                    let page = peer.fetch_page(query).map_err(Interruption::Peer)?;
-                    let mut records = page.blocks.into_iter().flat_map(|block| block.changes);
-                    records.try_for_each(&mut *visit)?;
-                    self.receive_inputs(Duration::ZERO)?;
-                    after_key = page.next_key;
-                    if after_key.is_none() {
-                        return Ok(());
-                    }
-                }
-            };
-            interruption = copy_pages().err();
-            interruption.as_ref().map_or(Ok(()), |_| Err(io::ErrorKind::Interrupted.into()))
-        });
-        interruption.map_or(result.map_err(Interruption::Disk), Err)
-    }
-
-    fn copy_changes(
-        &mut self,
-        peer: &mut dyn Peer,
-        last_height: Height,
-    ) -> Result<(), Interruption> {
-        let mut assembler = BlockAssembler::new(self.lock_history().get().get_last_height());
-        let after_height = assembler.get_height();
-        tracing::info!(peer = peer.get_index(), %after_height, %last_height, "copying changes");
-        while assembler.get_height() < last_height {
-            let page = peer.fetch_page(assembler.create_query()).map_err(Interruption::Peer)?;
-            assembler.add_page(page).iter().try_for_each(|block| self.append_block(block))?;
-            self.receive_inputs(Duration::ZERO)?;
-            if self.unsynced_change_count >= 10 * EXPIRY_QUOTA {
-                self.sync_blocks()?;
-            }
-        }
-        Ok(self.sync_blocks()?)
-    }
-
-    /// Without a peer, the rest of a corrupt history is better than none.
-    fn repair_history(&mut self, peers: &mut [Box<dyn Peer>]) -> io::Result<()> {
-        if self.archive.is_corrupt.load(Ordering::Relaxed) && self.repair_time <= Instant::now() {
-            self.repair_time = Instant::now() + REPAIR_INTERVAL;
-            let mut statuses = peers.iter_mut().filter_map(|peer| peer.fetch_status().ok());
-            if statuses.any(|status| status.is_serving) {
-                self.discard_history(&"a read has found it corrupt")?;
-            }
+            while self.is_serving && self.store_next_block()? {}
         }
         Ok(())
     }
@@ -335,9 +254,28 @@ impl Archiver {
             history.sync_blocks()?;
             self.synced_log_index = self.log_index;
             history.expire_blocks(self.archive.settings.history_blocks, max_change_count)?;
+            self.is_repairing_log = self.repair_log(history)?;
         }
         self.publish_progress();
         Ok(())
+    }
+
+    /// With a corrupt index too, the history waits for a peer's, and its expiry may stop meanwhile.
+    fn repair_log(&self, history: &History) -> io::Result<bool> {
+        if self.archive.is_index_corrupt.load(Ordering::Relaxed) {
+            if history.is_expiry_blocked()? {
+                return Err(create_corruption_error("its corrupt blocks cannot expire"));
+            }
+            return Ok(false);
+        }
+        history.repair_log().or_else(|error| {
+            if !is_corruption(&error) {
+                return Err(error);
+            }
+            self.archive.is_index_corrupt.store(true, Ordering::Relaxed);
+            self.archive.report_read_error(&error);
+            Ok(false)
+        })
     }
 
     fn find_last_height(&self) -> Option<Height> {

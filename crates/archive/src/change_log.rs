@@ -4,12 +4,14 @@
 //! in the middle of a large block, or of a narrow prefix, reads only the chunks that it needs.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use leasehold_protocol::wire::encode_value;
 use leasehold_protocol::{Change, ChangeBlock, ChangePage, Height};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::files::decode_stored;
+use crate::files::{decode_stored, is_corruption};
 use crate::height_log::{Entry, HeightLog};
 use crate::page::PageBuilder;
 
@@ -26,7 +28,11 @@ pub struct Contents {
     last_keys: Vec<String>,
 }
 
-pub struct ChangeLog(pub HeightLog);
+pub struct ChangeLog {
+    pub entries: HeightLog,
+    /// The least height whose read has failed since `take_corrupt_height`, or `Height::MAX`.
+    corrupt_height: AtomicU64,
+}
 
 pub fn encode_parts(block: &ChangeBlock) -> Vec<Vec<u8>> {
     let mut byte_count = 0;
@@ -46,13 +52,44 @@ pub fn encode_parts(block: &ChangeBlock) -> Vec<Vec<u8>> {
 }
 
 impl ChangeLog {
+    pub fn new(entries: HeightLog) -> Self {
+        Self { entries, corrupt_height: Height::MAX.0.into() }
+    }
+
+    pub fn report_corruption(&self, height: Height) {
+        self.corrupt_height.fetch_min(height.0, Ordering::Relaxed);
+    }
+
+    pub fn take_corrupt_height(&self) -> Option<Height> {
+        let height = Height(self.corrupt_height.swap(Height::MAX.0, Ordering::Relaxed));
+        (height < Height::MAX).then_some(height)
+    }
+
+    fn check_read<T>(&self, height: Height, result: io::Result<T>) -> io::Result<T> {
+        if result.as_ref().is_err_and(is_corruption) {
+            self.report_corruption(height);
+        }
+        result
+    }
+
+    /// Also returns the size of the part.
+    fn decode_part<T: DeserializeOwned>(
+        &self,
+        (height, entry): (Height, &Entry),
+        index: usize,
+    ) -> io::Result<(T, usize)> {
+        let result =
+            entry.read_part(index).and_then(|part| Ok((decode_stored(&part)?, part.len())));
+        self.check_read(height, result)
+    }
+
     pub fn append_block(&self, block: &ChangeBlock) -> io::Result<()> {
-        self.0.append_entry(block.height, &encode_parts(block))
+        self.entries.append_entry(block.height, &encode_parts(block))
     }
 
     fn open_block(&self, height: Height) -> io::Result<(Entry, Contents)> {
-        let entry = self.0.open_entry(height)?;
-        let contents = decode_stored(&entry.read_part(0)?)?;
+        let entry = self.check_read(height, self.entries.open_entry(height))?;
+        let (contents, _) = self.decode_part((height, &entry), 0)?;
         Ok((entry, contents))
     }
 
@@ -60,7 +97,7 @@ impl ChangeLog {
         let (entry, Contents { sealed_unix_ms, .. }) = self.open_block(height)?;
         let mut changes = Vec::new();
         for index in 1..entry.count_parts() {
-            changes.append(&mut decode_stored(&entry.read_part(index)?)?);
+            changes.append(&mut self.decode_part((height, &entry), index)?.0);
         }
         Ok(ChangeBlock { height, sealed_unix_ms, changes })
     }
@@ -85,10 +122,11 @@ impl ChangeLog {
             'block: for index in
                 last_keys.partition_point(|key| is_before_start(key))..last_keys.len()
             {
-                let chunk = entry.read_part(index + 1)?;
-                scanned_bytes += chunk.len();
-                let changes = decode_stored::<Vec<Change>>(&chunk)?.into_iter();
-                for change in changes.skip_while(|change| is_before_start(&change.key)) {
+                let (changes, byte_count) =
+                    self.decode_part::<Vec<Change>>((height, &entry), index + 1)?;
+                scanned_bytes += byte_count;
+                for change in changes.into_iter().skip_while(|change| is_before_start(&change.key))
+                {
                     if !change.key.starts_with(prefix) {
                         break 'block;
                     }

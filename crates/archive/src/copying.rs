@@ -1,8 +1,11 @@
 //! How an archive that lacks history gets it from another.
 //!
 //! Two histories that start from different states differ in their locked records, and so in later
-//! changes. An archive therefore starts one only from the chain's first state, or once every other
-//! archive has said that it lacks history too. The one with the least index then does.
+//! changes. So only one start is valid at a time, which the voters record: see [`StartRegistry`]. An
+//! archive starts from the chain's first state if they have recorded none. It makes a later start once
+//! every other archive has said that it lacks history too. The one with the least index then does.
+
+use std::io;
 
 use leasehold_protocol::{
     ArchiveStatus, ChangeBlock, ChangePage, Error, Height, HistoryQuery, NodeIndex,
@@ -15,6 +18,16 @@ pub trait Peer: Send {
     fn fetch_status(&mut self) -> Result<ArchiveStatus, Error>;
 
     fn fetch_page(&mut self, query: HistoryQuery) -> Result<ChangePage, Error>;
+}
+
+/// The height of the latest start of a history after the chain's first state, or 0. That start is above
+/// all heights of the earlier histories, so a history with a lower oldest height must not continue.
+pub trait StartRegistry: Send + Sync {
+    /// Returns `None` until most voters have answered.
+    fn find_start_height(&self) -> Option<Height>;
+
+    /// Waits for the voters, up to a timeout.
+    fn record_start_height(&self, height: Height) -> io::Result<()>;
 }
 
 /// `peer` is a position in the list of peers.

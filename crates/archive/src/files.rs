@@ -29,9 +29,10 @@ pub fn check_format_version(version: u8, own_version: u8) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::Unsupported, message))
 }
 
-/// A file that is missing or too short is corrupt.
+/// For the error of a read. A file that is missing, too short or unreadable is corrupt.
 pub fn add_path(error: io::Error, path: &Path) -> io::Error {
     let kind = match error.kind() {
+        _ if leasehold_os::is_unreadable_data(&error) && !path.is_dir() => ErrorKind::InvalidData,
         ErrorKind::NotFound | ErrorKind::UnexpectedEof => ErrorKind::InvalidData,
         kind => kind,
     };

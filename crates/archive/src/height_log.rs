@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -18,6 +19,7 @@ use crate::files::{
 };
 
 const EXTENSION: &str = "segment";
+const NEW_SEGMENT_FILE: &str = "segment.new";
 /// A checksum of the rest, the format version, the number of parts, the height and the entry's size.
 const HEADER_BYTES: usize = 4 + 1 + 4 + 8 + 8;
 const PART_HEADER_BYTES: usize = 8;
@@ -191,6 +193,13 @@ impl Entry {
 }
 
 impl HeightLog {
+    /// Returns `None` if the directory has no segment.
+    pub fn find_first_height(directory: &Path) -> io::Result<Option<Height>> {
+        let heights = directory.try_exists()?.then(|| list_heights(directory, EXTENSION));
+        Ok(heights.transpose()?.and_then(|heights| heights.first().copied()))
+    }
+
+    /// In an existing log, the heights from `first_height` to its first one become corrupt entries.
     pub fn create(directory: &Path, first_height: Height) -> io::Result<()> {
         fs::create_dir_all(directory)?;
         Segment::new(directory, first_height).create_file().map(drop)
@@ -243,22 +252,68 @@ impl HeightLog {
 
     /// Readers see the entry at once. After an error the log must be opened again.
     pub fn append_entry(&self, height: Height, parts: &[impl AsRef<[u8]>]) -> io::Result<()> {
-        let mut file = lock(&self.file);
         assert_eq!(height, self.get_last_height() + 1, "a log has no holes");
         let (last, last_bytes) = lock(&self.segments).list.back().cloned().expect("it has one");
         if last_bytes > self.segment_bytes || height - last.first_height >= MAX_SEGMENT_ENTRIES {
-            file.sync_data()?;
-            let segment = Segment::new(&self.directory, height);
-            *file = segment.create_file()?;
-            lock(&self.segments).list.push_back((segment, 0));
+            self.start_segment(height)?;
         }
         let entry = encode_entry(height, parts);
-        file.write_all(&entry).map_err(|error| add_path(error, &self.directory))?;
+        lock(&self.file).write_all(&entry).map_err(|error| {
+            io::Error::other(format!("cannot write to {}: {error}", self.directory.display()))
+        })?;
         let mut segments = lock(&self.segments);
         segments.list.back_mut().expect("it has one").1 += entry.len() as u64;
         segments.byte_count += entry.len() as u64;
         segments.next_height += 1;
         Ok(())
+    }
+
+    /// `first_height` becomes the next height. Those that it skips become corrupt entries.
+    pub fn start_segment(&self, first_height: Height) -> io::Result<()> {
+        let mut file = lock(&self.file);
+        file.sync_data()?;
+        let segment = Segment::new(&self.directory, first_height);
+        *file = segment.create_file()?;
+        let mut segments = lock(&self.segments);
+        segments.list.push_back((segment, 0));
+        segments.next_height = first_height;
+        Ok(())
+    }
+
+    /// Returns the heights of the segment that has `height`. It takes no further entry.
+    pub fn seal_segment(&self, height: Height) -> io::Result<RangeInclusive<Height>> {
+        if lock(&self.segments).list.back().is_some_and(|(last, _)| last.first_height <= height) {
+            self.start_segment(self.get_last_height() + 1)?;
+        }
+        let list = &lock(&self.segments).list;
+        let index = list.partition_point(|(segment, _)| segment.first_height <= height);
+        Ok(list[index - 1].0.first_height..=list[index].0.first_height - 1)
+    }
+
+    /// `entries` are the parts of each height of a sealed segment, which may have been removed since.
+    pub fn replace_segment(
+        &self,
+        first_height: Height,
+        entries: impl Iterator<Item = Vec<Vec<u8>>>,
+    ) -> io::Result<()> {
+        if first_height < self.get_first_height() {
+            return Ok(());
+        }
+        let (path, segment) =
+            (self.directory.join(NEW_SEGMENT_FILE), Segment::new(&self.directory, first_height));
+        let mut file = File::create(&path)?;
+        for (offset, parts) in (0..).zip(entries) {
+            file.write_all(&encode_entry(first_height + offset, &parts))?;
+        }
+        file.sync_all()?;
+        let byte_count = file.metadata()?.len();
+        fs::rename(path, &segment.path)?;
+        let mut segments = lock(&self.segments);
+        let index = segments.list.partition_point(|(old, _)| old.first_height < first_height);
+        let (_, old_bytes) = std::mem::replace(&mut segments.list[index], (segment, byte_count));
+        segments.byte_count = segments.byte_count - old_bytes + byte_count;
+        drop(segments);
+        sync_directory(&self.directory)
     }
 
     pub fn sync_entries(&self) -> io::Result<()> {

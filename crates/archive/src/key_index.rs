@@ -7,8 +7,9 @@
 //! The index is not synced with each block: the change log repeats what a crash has lost.
 
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::path::Path;
+use std::time::Instant;
 
 use fjall::config::FilterPolicy;
 use fjall::{Keyspace, KeyspaceCreateOptions, UserValue};
@@ -226,6 +227,31 @@ impl KeyIndex {
             page.push_change(next_height, sealed_unix_ms, change);
         }
         Ok(page.finish(last_height, None))
+    }
+
+    /// Passes each change at one of `heights` to `visit`, with its height and the time of its seal, in
+    /// key order. Continues after `cursor`, which it advances. Returns false if it stops at `deadline`.
+    pub fn scan_changes(
+        &self,
+        heights: &RangeInclusive<Height>,
+        cursor: &mut Vec<u8>,
+        deadline: Instant,
+        mut visit: impl FnMut(Height, u64, Change),
+    ) -> io::Result<bool> {
+        let range = (Bound::Excluded(cursor.clone()), Bound::Excluded(BOUNDS_KEY.to_vec()));
+        for entry in self.0.keyspace.range(range) {
+            let (stored_key, value) = entry.into_inner().map_err(convert_read_error)?;
+            let (key, height) = split_key(&stored_key)?;
+            if heights.contains(&height) {
+                let (sealed_unix_ms, change) = decode_change(decode_key(key)?, &value)?;
+                visit(height, sealed_unix_ms, change);
+            }
+            if Instant::now() >= deadline {
+                *cursor = stored_key.to_vec();
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Answers `HistoryQuery::Records`.

@@ -17,13 +17,14 @@ mod format_test;
 mod height_log;
 mod history;
 mod key_index;
+mod log_repair;
 mod page;
 pub mod recordings;
 mod recovery_stream;
 
 pub use archive::{Archive, Progress, Settings};
 pub use archiver::{Archiver, FetchLedgerHeight, Input};
-pub use copying::Peer;
+pub use copying::{Peer, StartRegistry};
 pub use database::MAX_OPEN_FILES;
 pub use history::History;
 pub use recovery_stream::{RecoveryStream, read_recovery_stream};

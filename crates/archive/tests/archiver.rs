@@ -2,12 +2,15 @@
 
 use std::cell::OnceCell;
 use std::fs;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use leasehold_archive::{Archive, Archiver, Input, Peer, Settings, read_recovery_stream};
+use leasehold_archive::{
+    Archive, Archiver, Input, Peer, Settings, StartRegistry, read_recovery_stream,
+};
 use leasehold_ledger_core::BlockRecord;
 use leasehold_ledger_state::State;
 use leasehold_protocol::*;
@@ -41,6 +44,10 @@ fn build_chain(block_count: u64) -> Vec<Arc<BlockRecord>> {
     (1..=block_count).map(build_block).collect()
 }
 
+fn create_changes_query(after_height: Height) -> HistoryQuery {
+    HistoryQuery::Changes { prefix: String::new(), after_height, after_key: None, limit: u32::MAX }
+}
+
 struct LocalPeer(NodeIndex, Arc<Archive>);
 
 impl Peer for LocalPeer {
@@ -62,6 +69,20 @@ impl Peer for LocalPeer {
     }
 }
 
+#[derive(Default)]
+struct LocalRegistry(Mutex<Height>);
+
+impl StartRegistry for LocalRegistry {
+    fn find_start_height(&self) -> Option<Height> {
+        Some(*self.0.lock().unwrap())
+    }
+
+    fn record_start_height(&self, height: Height) -> std::io::Result<()> {
+        *self.0.lock().unwrap() = height;
+        Ok(())
+    }
+}
+
 struct Node {
     inputs: Sender<Input>,
     thread: JoinHandle<std::io::Result<()>>,
@@ -77,8 +98,17 @@ fn start_nodes_at<const N: usize>(
     ledger_height: Height,
     configure: impl Fn(&mut Settings),
 ) -> [Node; N] {
-    let archives = [(); N].map(|()| {
-        let directory = tempfile::tempdir().unwrap();
+    let directories = [(); N].map(|()| tempfile::tempdir().unwrap());
+    start_nodes_in(directories, ledger_height, &Arc::default(), configure)
+}
+
+fn start_nodes_in<const N: usize>(
+    directories: [TempDir; N],
+    ledger_height: Height,
+    registry: &Arc<LocalRegistry>,
+    configure: impl Fn(&mut Settings),
+) -> [Node; N] {
+    let archives = directories.map(|directory| {
         let mut settings = Settings {
             directory: directory.path().to_owned(),
             chain_id: CHAIN_ID,
@@ -97,8 +127,12 @@ fn start_nodes_at<const N: usize>(
         let others = (0..).zip(all.clone()).filter(|(other, _)| *other != index);
         let peers =
             others.map(|(index, archive)| Box::new(LocalPeer(index, archive)) as _).collect();
-        let (archiver, inputs) =
-            Archiver::new(archive.clone(), index, Box::new(move || Ok(ledger_height)));
+        let (archiver, inputs) = Archiver::new(
+            archive.clone(),
+            index,
+            Box::new(move || Ok(ledger_height)),
+            registry.clone(),
+        );
         Node { inputs, thread: thread::spawn(|| archiver.run(peers)), archive, directory }
     })
 }
@@ -107,6 +141,26 @@ impl Node {
     fn send_blocks(&self, blocks: &[Arc<BlockRecord>]) {
         for block in blocks {
             self.inputs.send(Input::Block(block.height.0, block.clone())).unwrap();
+        }
+    }
+
+    fn stop_archiver(self) -> TempDir {
+        drop((self.inputs, self.archive));
+        self.thread.join().unwrap().unwrap();
+        self.directory
+    }
+
+    /// Repeats the read while the archive repairs itself. An idle archiver needs an input for that.
+    #[track_caller]
+    fn wait_for_page(&self, query: &HistoryQuery) -> Vec<ChangeBlock> {
+        let start_time = Instant::now();
+        loop {
+            match self.archive.answer_query(query) {
+                Ok((_, page)) => return page.blocks,
+                Err(Error::Unavailable(_)) if start_time.elapsed() < TIMEOUT => {}
+                Err(error) => panic!("{error}"),
+            }
+            self.release_states();
         }
     }
 
@@ -135,13 +189,7 @@ impl Node {
     }
 
     fn read_changes(&self, after_height: Height) -> Result<Vec<ChangeBlock>, Error> {
-        let query = HistoryQuery::Changes {
-            prefix: String::new(),
-            after_height,
-            after_key: None,
-            limit: u32::MAX,
-        };
-        self.archive.answer_query(&query).map(|(_, page)| page.blocks)
+        self.archive.answer_query(&create_changes_query(after_height)).map(|(_, page)| page.blocks)
     }
 
     fn read_view(&self, height: Height) -> Vec<ChangeBlock> {
@@ -218,7 +266,7 @@ fn a_new_history_continues_no_height_that_a_lost_one_may_have_served() {
 }
 
 #[test]
-fn a_corrupt_history_is_refused_and_then_copied_again() {
+fn a_corrupt_history_is_refused_and_then_repaired() {
     let (chain, nodes) = (build_chain(40), start_nodes::<2>(|_| {}));
     for node in &nodes {
         node.send_blocks(&chain[..30]);
@@ -234,6 +282,126 @@ fn a_corrupt_history_is_refused_and_then_copied_again() {
     nodes[0].release_states();
     nodes.iter().for_each(|node| node.send_blocks(&chain[30..]));
     assert_equal_histories(&nodes, 40, 0);
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let mut paths = Vec::from_iter(fs::read_dir(directory).unwrap().map(|it| it.unwrap().path()));
+    paths.sort();
+    paths.into_iter().flat_map(|it| if it.is_dir() { list_files(&it) } else { vec![it] }).collect()
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// A segment then has about 25 blocks.
+fn limit_segments(settings: &mut Settings) {
+    settings.max_history_bytes = 200_000;
+}
+
+#[test]
+fn an_only_archive_rebuilds_any_corrupt_or_missing_segment_from_its_index() {
+    let chain = build_chain(110);
+    let corruptions: [fn(&Path); 4] = [
+        |path| flip_bit(path, 0),
+        |path| flip_bit(path, 2000),
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, "").unwrap(),
+    ];
+    for (corrupt_segment, index) in corruptions.iter().flat_map(|it| [(it, 0), (it, 1), (it, 3)]) {
+        let [node] = start_nodes(limit_segments);
+        node.send_blocks(&chain[..90]);
+        node.wait_for_height(90);
+        let expected = node.read_changes(Height::ZERO).unwrap();
+        let directory = node.stop_archiver();
+        let segments = list_files(&directory.path().join("history/changes"));
+        assert_eq!(segments.len(), 4);
+        corrupt_segment(&segments[index]);
+        let [node] = start_nodes_in([directory], Height(90), &Arc::default(), limit_segments);
+        node.send_blocks(&chain[90..]);
+        assert_eq!(node.wait_for_height(110).oldest_height, Some(Height::ZERO));
+        let blocks = node.wait_for_page(&create_changes_query(Height::ZERO));
+        assert!(blocks.len() == 110 && blocks[..90] == expected, "segment {index}");
+    }
+}
+
+#[test]
+fn a_corrupt_block_expires_like_any_other() {
+    let (chain, nodes) = (build_chain(80), start_nodes::<2>(|it| it.history_blocks = 30));
+    for (node, offset) in nodes.iter().zip([5000, 15_000]) {
+        node.send_blocks(&chain[..30]);
+        node.wait_for_height(30);
+        flip_bit(&list_files(&node.directory.path().join("history/changes"))[0], offset);
+    }
+    for node in &nodes {
+        node.send_blocks(&chain[30..]);
+        node.wait_for_height(80);
+        node.release_states();
+        assert!(!node.directory.path().join("history.replaced").exists());
+    }
+    assert_equal_histories(&nodes, 80, 50);
+}
+
+#[test]
+fn keeps_a_history_with_a_corrupt_index_until_it_has_a_whole_copy() {
+    let chain = build_chain(100);
+    for is_peer_corrupt in [false, true] {
+        // A new history has its first view in a table.
+        let nodes = start_nodes::<2>(|_| {});
+        nodes.iter().for_each(|node| node.send_blocks(&chain[40..50]));
+        nodes.iter().for_each(|node| _ = node.wait_for_height(50));
+        let expected_view = nodes[0].read_view(Height(40));
+        let directories = nodes.map(Node::stop_archiver);
+        for directory in &directories[..1 + usize::from(is_peer_corrupt)] {
+            let tables = list_files(&directory.path().join("history/index/keyspaces/1/tables"));
+            flip_bit(&tables[0], 10_000);
+        }
+        let nodes = start_nodes_in(directories, Height(50), &Arc::default(), |_| {});
+        nodes.iter().for_each(|node| node.send_blocks(&chain[50..60]));
+        nodes.iter().for_each(|node| _ = node.wait_for_height(60));
+        let (prefix, height) = (String::new(), Some(Height(40)));
+        let query = HistoryQuery::Records { prefix, height, after_key: None, limit: u32::MAX };
+        assert!(matches!(nodes[0].archive.answer_query(&query), Err(Error::Unavailable(_))));
+        for node in &nodes {
+            node.release_states();
+            node.send_blocks(&chain[60..]);
+        }
+        if !is_peer_corrupt {
+            assert_eq!(nodes[0].wait_for_page(&query), expected_view);
+        }
+        nodes
+            .iter()
+            .for_each(|node| assert_eq!(node.wait_for_height(100).oldest_height, Some(Height(40))));
+        assert!(nodes.iter().all(|node| node.read_changes(Height(40)).unwrap().len() == 60));
+        assert!(!is_peer_corrupt || !nodes[0].directory.path().join("history.replaced").exists());
+    }
+}
+
+#[test]
+fn no_old_or_empty_disk_continues_the_heights_of_a_later_start() {
+    let (chain, registry) = (build_chain(180), Arc::default());
+    let run_node = |directory, blocks: std::ops::Range<usize>, ledger_height| {
+        let [node] = start_nodes_in([directory], Height(ledger_height), &registry, |_| {});
+        node.send_blocks(&chain[blocks.clone()]);
+        let oldest_height = node.wait_for_height(blocks.end as u64).oldest_height.unwrap();
+        (node.stop_archiver(), oldest_height.0)
+    };
+    let create_directory = || tempfile::tempdir().unwrap();
+    let (old_directory, oldest_height) = run_node(create_directory(), 0..130, 0);
+    assert_eq!(oldest_height, 0);
+    let (directory, oldest_height) = run_node(create_directory(), 130..140, 135);
+    assert_eq!(oldest_height, 136);
+    assert_eq!(run_node(directory, 135..150, 145).1, 136);
+    let (directory, oldest_height) = run_node(old_directory, 120..155, 150);
+    assert_eq!(oldest_height, 151);
+    assert_eq!(run_node(create_directory(), 0..170, 160).1, 161);
+
+    // The first history is still the only copy of its changes.
+    let (directory, _) = run_node(directory, 155..180, 170);
+    let replaced_files = list_files(&directory.path().join("history.replaced/changes"));
+    assert!(replaced_files[0].ends_with("00000000000000000001.segment"), "{replaced_files:?}");
 }
 
 #[test]
@@ -253,9 +421,7 @@ fn counts_a_corrupt_block_in_the_last_segment_but_not_an_incomplete_one() {
         let [node] = start_nodes::<1>(|initial| drop(settings.set(initial.clone())));
         node.send_blocks(&chain);
         node.wait_for_height(30);
-        let Node { inputs, thread, archive, directory } = node;
-        drop((inputs, archive));
-        thread.join().unwrap().unwrap();
+        let directory = node.stop_archiver();
         let segments = fs::read_dir(directory.path().join("history/changes")).unwrap();
         let path = segments.last().unwrap().unwrap().path();
         let mut bytes = fs::read(&path).unwrap();

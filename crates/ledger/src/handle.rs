@@ -17,7 +17,7 @@ use leasehold_replication::Replication;
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 
-use crate::archive::ArchiveHandle;
+use crate::archive::{ArchiveHandle, StartHeights};
 use crate::connection::AnonymousLimits;
 use crate::forwarded_listings::ListingPeers;
 use crate::metrics::Metrics;
@@ -29,6 +29,7 @@ pub(crate) struct Shared {
     pub config: LedgerConfig,
     pub replication: Replication,
     pub archive: Option<ArchiveHandle>,
+    pub start_heights: Arc<StartHeights>,
     pub listing_peers: Arc<ListingPeers>,
     pub view: watch::Sender<Arc<View>>,
     pub commands: crossbeam_channel::Sender<Command>,

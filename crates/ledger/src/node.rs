@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::NodeHandle;
 use crate::active_version::{check_active_version, record_active_version};
-use crate::archive::{ArchiveHandle, configure_log_retention, retain_unarchived_log};
+use crate::archive::{ArchiveHandle, StartHeights, configure_log_retention, retain_unarchived_log};
 use crate::connection::{AnonymousLimits, accept_clients};
 use crate::forwarded_listings::ListingPeers;
 use crate::handle::Shared;
@@ -165,9 +165,17 @@ pub fn run_ledger(
     let mut registry = Registry::default();
     let failures = input_sender.clone();
     let report_failure = move |error| drop(failures.send(Input::Failure(error)));
-    let archive = ArchiveHandle::start(&config, genesis.chain_id, &mut registry, report_failure)?;
+    let start_heights = StartHeights::start(&config, genesis.chain_id)?;
+    let archive = ArchiveHandle::start(
+        &config,
+        genesis.chain_id,
+        start_heights.clone(),
+        &mut registry,
+        report_failure,
+    )?;
     let node = NodeHandle(Arc::new(Shared {
         archive,
+        start_heights,
         listing_peers: ListingPeers::new(&config, genesis.chain_id)?,
         config,
         replication,

@@ -105,7 +105,8 @@ impl StoreDirectory {
     }
 }
 
-fn count_directory_bytes(path: &Path) -> u64 {
+/// Omits what it cannot read.
+pub fn count_directory_bytes(path: &Path) -> u64 {
     let count_item_bytes = |item: fs::DirEntry| match item.metadata() {
         Ok(metadata) if metadata.is_dir() => count_directory_bytes(&item.path()),
         metadata => metadata.map_or(0, |metadata| metadata.len()),

@@ -24,7 +24,7 @@ use leasehold_protocol::Height;
 pub use self::compaction::run_compaction_step;
 use self::database::Database;
 pub use self::database::MAX_OPEN_FILES;
-pub use self::directory::StoreDirectory;
+pub use self::directory::{StoreDirectory, count_directory_bytes};
 use self::errors::{add_directory, create_corruption_error};
 pub use self::errors::{convert_read_error, convert_write_error};
 use self::pinned_tables::PinnedTables;

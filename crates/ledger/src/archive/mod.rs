@@ -6,6 +6,7 @@ mod peers;
 mod queries;
 mod readers;
 mod recordings;
+mod start_heights;
 
 use std::sync::Arc;
 use std::thread;
@@ -27,6 +28,8 @@ pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_
 pub(crate) use self::queries::HistoryQueries;
 use self::readers::Readers;
 use self::recordings::RecordingsHandle;
+use self::start_heights::START_HEIGHT_CONSISTENCY;
+pub(crate) use self::start_heights::StartHeights;
 use crate::NodeHandle;
 
 const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -61,6 +64,7 @@ impl ArchiveHandle {
     pub fn start(
         config: &LedgerConfig,
         chain_id: ChainId,
+        start_heights: Arc<StartHeights>,
         registry: &mut Registry,
         report_failure: impl FnOnce(anyhow::Error) + Clone + Send + 'static,
     ) -> anyhow::Result<Option<Self>> {
@@ -74,7 +78,8 @@ impl ArchiveHandle {
         metrics::watch_byte_limits(&archive, config);
         let peers = peers::create_peers(config, chain_id, Handle::current())?;
         let fetch_height = peers::create_height_fetcher(config, chain_id, Handle::current())?;
-        let (archiver, inputs) = Archiver::new(archive.clone(), config.index, fetch_height);
+        let (archiver, inputs) =
+            Archiver::new(archive.clone(), config.index, fetch_height, start_heights);
         thread::Builder::new().name("archiver".to_owned()).spawn(move || {
             archiver.run(peers).context("cannot write the archive").unwrap_or_else(report_failure);
         })?;

@@ -80,15 +80,25 @@ pub(super) fn create_recording_peers(
         .collect())
 }
 
+pub(super) fn create_voter_clients(
+    config: &LedgerConfig,
+    chain_id: ChainId,
+) -> io::Result<Vec<ArchiveClient>> {
+    let voters = (0..).zip(config.voters.clone());
+    create_clients_for(
+        config,
+        chain_id,
+        voters.map(|(index, address)| ReplicaAddress { index, address }),
+    )
+}
+
 /// Asks the voters, because this node's own reads would wait for the archiver.
 pub(super) fn create_height_fetcher(
     config: &LedgerConfig,
     chain_id: ChainId,
     runtime: Handle,
 ) -> io::Result<FetchLedgerHeight> {
-    let voters = (0..).zip(config.voters.clone());
-    let voters = voters.map(|(index, address)| ReplicaAddress { index, address });
-    let mut clients = create_clients_for(config, chain_id, voters)?;
+    let mut clients = create_voter_clients(config, chain_id)?;
     Ok(Box::new(move || {
         let mut result = Err(anyhow::anyhow!("the configuration has no voters"));
         for client in &mut clients {
@@ -165,8 +175,23 @@ impl ArchiveClient {
         }
     }
 
-    async fn fetch_page(&mut self, query: HistoryQuery) -> anyhow::Result<ChangePage> {
-        let (consistency, query) = (Consistency::MinHeight(Height::ZERO), Query::History(query));
+    pub async fn fetch_start_height(&mut self) -> Result<Height, Error> {
+        let query = HistoryQuery::Records {
+            prefix: String::new(),
+            height: None,
+            after_key: None,
+            limit: 1,
+        };
+        let page = self.fetch_page(super::START_HEIGHT_CONSISTENCY, query).await;
+        page.map(|page| page.oldest_height).map_err(convert_error)
+    }
+
+    async fn fetch_page(
+        &mut self,
+        consistency: Consistency,
+        query: HistoryQuery,
+    ) -> anyhow::Result<ChangePage> {
+        let query = Query::History(query);
         match self.send_request(LedgerRequest::Query { id: 0, consistency, query }).await? {
             LedgerResponse::Answer { answer: Answer::History(page), .. } => Ok(page),
             response => bail!("expected a page of changes, received {response:?}"),
@@ -188,7 +213,9 @@ impl Peer for BlockingClient {
     }
 
     fn fetch_page(&mut self, query: HistoryQuery) -> Result<ChangePage, Error> {
-        self.1.block_on(self.0.fetch_page(query)).map_err(convert_error)
+        self.1
+            .block_on(self.0.fetch_page(Consistency::MinHeight(Height::ZERO), query))
+            .map_err(convert_error)
     }
 }
 
