@@ -13,7 +13,7 @@ use leasehold_protocol::{NodeIndex, Time};
 use crate::digest_records::DigestRecords;
 use crate::local::{LocalNode, QUORUM, is_voter};
 use crate::peers::Peers;
-use crate::{AgreedDigest, Body, Event, Execution, LogPosition};
+use crate::{AgreedDigest, Body, Config, Event, Execution, LogPosition};
 
 /// The time from a failed fetch of a snapshot until the next voter is asked.
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(400);
@@ -227,7 +227,10 @@ impl Agreement {
         if !self.is_diverged || local.now < self.next_fetch_time {
             return None;
         }
-        Some(self.choose_state_source(local, local.config.node.into()))
+        // An invalid state ends the process, so the next one begins with a random voter.
+        let Config { avoids_leader_snapshot, process_id, node, .. } = local.config;
+        let offset = if avoids_leader_snapshot { process_id } else { node.into() };
+        Some(self.choose_state_source(local, offset))
     }
 
     /// Returns the other voters in turn, starting from `offset`.

@@ -39,6 +39,9 @@ pub(crate) enum StateOrigin {
     Copy,
     /// The genesis without its records, which must not be read: see [`DeferredGenesis`].
     HashOnly,
+    /// As `HashOnly`, in place of an unusable restart point. The node keeps its log, and so its part
+    /// in every quorum, and loads a peer's state as one that has diverged.
+    Placeholder,
 }
 
 /// A node that joins a running chain with an empty disk nearly always fetches a peer's state. So it
@@ -59,7 +62,7 @@ impl DeferredGenesis {
 /// Why a state is loaded.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LoadPurpose {
-    /// An unusable snapshot is an error, and is not quarantined.
+    /// An unusable snapshot is an error.
     Offline,
     Start,
     /// The same, and the peers probably have a restart point.
@@ -74,7 +77,7 @@ pub(crate) fn load_checked_state(
     snapshot: Option<SnapshotReader>,
     purpose: LoadPurpose,
 ) -> Result<(LoadedState, Option<StateHash>)> {
-    let (directory, quarantines_snapshot) = (&config.data_dir, purpose != LoadPurpose::Offline);
+    let directory = &config.data_dir;
     // An empty log binds the node to no genesis, so a wrong file can simply be replaced.
     let mut first_state_hash =
         read_first_state_hash(config, genesis)?.filter(|_| !storage.is_empty());
@@ -88,24 +91,23 @@ pub(crate) fn load_checked_state(
         }
     }
     let start_time = Instant::now();
-    let loaded = match snapshot.map(|snapshot| load_snapshot(directory, storage, snapshot)) {
-        Some(Ok(loaded)) => Some(loaded),
-        Some(Err(LoadError { cause, is_corrupt })) => {
-            let error = anyhow::Error::new(cause).context("cannot load the snapshot");
-            if quarantines_snapshot && is_corrupt {
-                tracing::error!("{error:#}");
-                storage.quarantine_snapshot()?;
-            } else if !(quarantines_snapshot && storage.quarantine_corrupt_snapshot()?) {
-                return Err(error);
-            }
-            None
-        }
-        None => None,
-    };
-    let loaded = match loaded {
-        Some(loaded) => loaded,
-        None => {
-            let (loaded, hash) = load_first_state(directory, genesis, storage, purpose)?;
+    let mut store = name_new_store(directory);
+    let result = snapshot.map(|snapshot| load_snapshot(directory, storage, snapshot, &mut store));
+    let loaded = match result {
+        Some(Ok(loaded)) => loaded,
+        result => {
+            let position = storage.get_restart_position();
+            let error = result.and_then(Result::err).or_else(|| {
+                let message =
+                    format!("it precedes the log, which starts at index {}", position.index);
+                (position.index > 0)
+                    .then(|| LoadError { cause: io::Error::other(message), is_corrupt: true })
+            });
+            error.map_or(Ok(()), |error| reject_snapshot(storage, error, purpose))?;
+            let (loaded, hash) = match storage.get_restart_position().index {
+                0 => load_first_state(directory, genesis, storage, purpose)?,
+                _ => load_placeholder(directory, genesis, storage, store)?,
+            };
             first_state_hash = Some(check_first_state(config, first_state_hash, hash)?);
             loaded
         }
@@ -128,16 +130,51 @@ impl From<io::Error> for LoadError {
     }
 }
 
+/// Fails unless the node can recover from its peers. Only a corrupt file enters the quarantine.
+fn reject_snapshot(storage: &mut Storage, error: LoadError, purpose: LoadPurpose) -> Result<()> {
+    let LoadError { cause, is_corrupt } = error;
+    let error = anyhow::Error::new(cause).context("cannot load the snapshot");
+    if purpose == LoadPurpose::Offline {
+        return Err(error);
+    }
+    if storage.quarantine_corrupt_snapshot()? {
+        tracing::error!("{error:#}");
+    } else if is_corrupt {
+        tracing::error!("{error:#}; this node keeps its log, and loads a voter's state");
+        if let Err(error) = storage.keep_snapshot_for_diagnosis() {
+            tracing::warn!(%error, "cannot keep the snapshot for diagnosis");
+        }
+    } else {
+        return Err(error);
+    }
+    Ok(())
+}
+
+/// `store` is that of the rejected snapshot, and stays until a peer's has replaced it.
+fn load_placeholder(
+    directory: &Path,
+    genesis: &GenesisFile,
+    storage: &Storage,
+    store: StoreDirectory,
+) -> Result<(LoadedState, StateHash)> {
+    remove_stores(storage, Some(store.get_path()))?;
+    let state = load_genesis(directory, genesis, &mut discard_pages)?;
+    let (position, hash) = (storage.get_restart_position(), state.get_recorded_hash());
+    Ok((LoadedState { position, state, store, origin: StateOrigin::Placeholder }, hash))
+}
+
+/// Replaces `store`, a new one, by the one that the snapshot names, even if it then fails.
 fn load_snapshot(
     directory: &Path,
     storage: &Storage,
     mut snapshot: SnapshotReader,
+    store: &mut StoreDirectory,
 ) -> Result<LoadedState, LoadError> {
     let (position, is_from_rows) = (snapshot.get_position(), has_rows_format(snapshot.fill_buf()?));
-    let (mut store, mut is_store_corrupt) = (name_new_store(directory), false);
+    let mut is_store_corrupt = false;
     let state = if is_from_rows {
         let result = State::read_rows(&mut snapshot, |id| {
-            store = locate_store(directory, id);
+            *store = locate_store(directory, id);
             let result = store.open_store().map(monitor_reads);
             result
                 .inspect_err(|error| is_store_corrupt = error.kind() == io::ErrorKind::InvalidData)
@@ -157,7 +194,7 @@ fn load_snapshot(
     io::copy(&mut snapshot, &mut io::sink())?;
     remove_stores(storage, Some(store.get_path()))?;
     let origin = if is_from_rows { StateOrigin::Rows } else { StateOrigin::Copy };
-    Ok(LoadedState { position, state, store, origin })
+    Ok(LoadedState { position, state, store: store.clone(), origin })
 }
 
 /// Also returns the state's recorded hash.
@@ -176,7 +213,12 @@ fn load_first_state(
     }
     let has_records = genesis.import.is_some() || genesis.backup.is_some();
     let store = name_new_store(directory);
-    let (state, origin) = if has_records && purpose == LoadPurpose::Join && storage.is_empty() {
+    // Beside a quarantined store and a peer's, that of the genesis would be a third copy.
+    let expects_transfer = (purpose == LoadPurpose::Join && storage.is_empty())
+        || (purpose != LoadPurpose::Offline
+            && storage.has_lost_data()
+            && storage.read_entries().next().is_none());
+    let (state, origin) = if has_records && expects_transfer {
         (load_genesis(directory, genesis, &mut discard_pages)?, StateOrigin::HashOnly)
     } else {
         (create_genesis_store(directory, genesis, &store)?, StateOrigin::Copy)

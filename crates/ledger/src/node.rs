@@ -103,8 +103,11 @@ pub fn run_ledger(
         let (directory, genesis) = (config.data_dir.clone(), genesis.clone());
         DeferredGenesis { directory, genesis, store: store.clone() }
     });
+    if origin == StateOrigin::Placeholder {
+        sequencer.handle_corrupt_records();
+    }
     // Each start repeats the migration until this snapshot replaces the earlier release's.
-    if !is_from_rows && position.index > 0 {
+    if origin == StateOrigin::Copy && position.index > 0 {
         sequencer.request_snapshot();
     }
     let (digest_file, recorded_digests) =
@@ -136,7 +139,8 @@ pub fn run_ledger(
     replication_config.consensus.has_chain_started = has_chain_started;
     replication_config.consensus.recorded_digests = recorded_digests;
     // The rejected snapshot may be a copy of the leader's.
-    replication_config.consensus.avoids_leader_snapshot = had_snapshot && position.index == 0;
+    replication_config.consensus.avoids_leader_snapshot =
+        origin == StateOrigin::Placeholder || (had_snapshot && position.index == 0);
     if let Some(answer_count) = required_poll_answers {
         tracing::warn!(answer_count, "recovering without all voters, which can lose blocks");
         replication_config.consensus.required_poll_answers = answer_count;

@@ -60,10 +60,6 @@ fn open_storage(
     chain_id: ChainId,
 ) -> anyhow::Result<(Storage, Option<SnapshotReader>)> {
     crate::active_version::check_active_version(&config.data_dir)?;
-    Ok(Storage::open_with_retention(
-        &config.data_dir,
-        chain_id,
-        config.index,
-        config.retains_log(),
-    )?)
+    // Another node's older snapshot may yet need the entries before this one's.
+    Ok(Storage::open_with_retention(&config.data_dir, chain_id, config.index, true)?)
 }

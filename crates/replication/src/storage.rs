@@ -151,6 +151,10 @@ impl Storage {
         self.restart_point.byte_count += byte_count;
     }
 
+    pub fn get_restart_position(&self) -> LogPosition {
+        self.restart_point.position
+    }
+
     /// Yields the entries after the restart point, committed or not.
     pub fn read_entries(&self) -> impl Iterator<Item = io::Result<Entry>> {
         (self.restart_point.position.index + 1..)

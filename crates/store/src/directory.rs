@@ -10,7 +10,6 @@ use leasehold_ledger_state::{Page, RangePart, RecordStore, SharedPage, StoreChan
 use leasehold_protocol::Height;
 
 use crate::DiskStore;
-use crate::errors::{add_directory, create_corruption_error};
 
 /// The state caches single entries, and the filters and indexes are pinned. So this serves only scans.
 const CACHE_BYTES: u64 = 32 << 20;
@@ -63,13 +62,16 @@ impl StoreDirectory {
     /// Returns an empty store without a height if the directory does not exist.
     pub fn open_store(&self) -> io::Result<Arc<dyn RecordStore>> {
         let path = self.get_path();
+        let store = match DiskStore::open(path, CACHE_BYTES) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(self.wrap_version(None)),
+            result => result?,
+        };
+        // The fault may have passed, as an outage of the storage does, and have hit every voter.
         if path.join(CORRUPTION_MARK_NAME).exists() {
-            return Err(add_directory(create_corruption_error("a read has failed"), path));
+            store.read_all_entries()?;
+            fs::remove_file(path.join(CORRUPTION_MARK_NAME))?;
         }
-        match DiskStore::open(path, CACHE_BYTES) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(self.wrap_version(None)),
-            result => Ok(self.wrap_version(Some(Arc::new(result?)))),
-        }
+        Ok(self.wrap_version(Some(Arc::new(store))))
     }
 
     /// Has the files deleted once nothing uses them. No restart point may name this store any more.

@@ -104,6 +104,11 @@ impl DiskStore {
         self.height
     }
 
+    fn read_all_entries(&self) -> io::Result<()> {
+        let mut entries = self.tables.iterate_range(&[][..]..&[0xff, 0]);
+        entries.try_for_each(|entry| entry.map(drop)).map_err(|error| self.add_directory(error))
+    }
+
     fn write_changes(
         &self,
         height: Height,

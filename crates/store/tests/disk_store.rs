@@ -327,6 +327,25 @@ fn later_batches_hide_earlier_ones_after_the_loss_of_the_empty_files() {
 }
 
 #[test]
+fn a_failed_read_makes_the_next_open_fail_only_if_it_fails_again() {
+    let (_parent, path) = create_directory();
+    write_batches(&path, 0, 600);
+    let (directory, table_path) =
+        (StoreDirectory::new(StoreId(7), path.clone()), path.join("keyspaces/1/tables/0"));
+    let mut contents = fs::read(&table_path).unwrap();
+    let mut flip_bit = || {
+        contents[5000] ^= 1;
+        fs::write(&table_path, &contents).unwrap();
+    };
+    flip_bit();
+    assert!(read_entries(&*directory.open_store().unwrap(), 600).is_err());
+    assert_eq!(directory.open_store().err().unwrap().kind(), ErrorKind::InvalidData);
+    flip_bit();
+    let entries = read_entries(&*directory.open_store().unwrap(), 600).unwrap();
+    assert_eq!(entries, compute_entries(0, 600));
+}
+
+#[test]
 fn a_state_on_disk_has_the_hashes_and_the_snapshots_of_one_in_memory() {
     let (_parent, directory) = create_directory();
     let mut memory = Ledger::new();

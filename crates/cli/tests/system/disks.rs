@@ -236,6 +236,35 @@ fn refetches_a_snapshot_with_a_cut_end_or_a_wrong_state_hash() {
 }
 
 #[test]
+fn continues_when_three_voters_restart_with_unusable_states_and_intact_logs() {
+    run_system(snapshot_often, async |system| {
+        let matches = Matches::start(&system.client, LOAD).await?;
+        let nodes: Vec<_> = system.list_ledgers().collect();
+        let mut paths = Vec::new();
+        for &node in &nodes[..3] {
+            let find_files = async || {
+                let store = list_files(system, node, "")?.into_iter().find(|path| {
+                    path.to_string_lossy().contains("/store-") && path.extension().is_none()
+                });
+                Ok(list_files(system, node, "snapshot")?.pop().zip(store))
+            };
+            paths.push(wait_until("a snapshot and a store", find_files).await?);
+        }
+        system.kill_nodes(&nodes)?;
+        for (snapshot_path, _) in &paths[..2] {
+            let mut bytes = fs::read(snapshot_path)?;
+            invert_snapshot_hash(&mut bytes);
+            fs::write(snapshot_path, bytes)?;
+        }
+        fs::remove_file(paths[2].1.join("version"))?;
+        nodes.iter().try_for_each(|&node| system.restart_node(node))?;
+        nodes.iter().try_for_each(|&node| system.wait_until_serving(node, TIMEOUT))?;
+        system.wait_for_blocks(5).await?;
+        matches.stop_without_reverts().await
+    });
+}
+
+#[test]
 fn waits_for_an_operator_when_three_snapshots_are_corrupted() {
     run_system(snapshot_often, async |system| {
         let matches = Matches::start(&system.client, LOAD).await?;

@@ -26,7 +26,8 @@ const CUT_TAIL_NAME: &str = "cut-tail";
 impl Storage {
     /// Creates `directory` if it is missing. Returns the snapshot from which the application
     /// starts; without one it starts from genesis. If that snapshot cannot be loaded, the
-    /// application calls [`Storage::quarantine_corrupt_snapshot`].
+    /// application calls [`Storage::quarantine_corrupt_snapshot`]. A snapshot from before the log's
+    /// first entry is not returned, and [`Storage::get_restart_position`] is then that entry's.
     ///
     /// The last segment is cut at its first invalid record, as a crash can leave one there, unless
     /// a synced record follows. That and other corruption move the log to the quarantine. A log
@@ -75,12 +76,20 @@ impl Storage {
         let is_synced_end_unknown = stored_tail.is_corrupt || storage.sync_mark.was_corrupt;
         let corrupt_segment = storage.replay_segments(is_synced_end_unknown)?;
         storage.tail_copy.remove_file()?;
-        let Ok(snapshot) = snapshot else {
+        let Ok(mut snapshot) = snapshot else {
             storage.quarantine_snapshot()?;
             return Ok((storage, None));
         };
         storage.restart_point =
             snapshot.as_ref().map(SnapshotReader::get_metadata).unwrap_or_default();
+        // An operator has copied it from another node. The log is intact, and may be needed.
+        if snapshot.is_some()
+            && corrupt_segment.is_none()
+            && storage.starts_after_restart_point()
+            && let Some(position) = storage.find_first_committed_position()
+        {
+            (storage.restart_point.position, snapshot) = (position, None);
+        }
         if corrupt_segment.is_some() || storage.starts_after_restart_point() {
             let is_snapshot_missing = snapshot.is_none() && storage.starts_after_restart_point();
             let stores = if is_snapshot_missing { storage.list_store_paths()? } else { Vec::new() };
@@ -114,6 +123,11 @@ impl Storage {
             Err(error) if is_corruption(&error) => self.quarantine_snapshot().map(|()| true),
             result => result.map(|_| false),
         }
+    }
+
+    /// Leaves the restart point and the log in place, for a node that loads a peer's state.
+    pub fn keep_snapshot_for_diagnosis(&self) -> io::Result<()> {
+        self.quarantine.link_corrupt_file(&self.snapshots.get_restart_path())
     }
 
     /// Empties the data directory, because the log is of no use without the snapshot that it continues.
@@ -254,6 +268,13 @@ impl Storage {
         let first_index = lock(&self.reader.0).keys().next().copied();
         let base_index = first_index.map_or(self.cleared_at.index, |first| first - 1);
         base_index > self.restart_point.position.index
+    }
+
+    fn find_first_committed_position(&self) -> Option<LogPosition> {
+        let locations = lock(&self.reader.0);
+        let (&index, location) = locations.first_key_value()?;
+        let position = LogPosition { term: location.metadata.term, index };
+        (index <= self.hard_state.commit_index).then_some(position)
     }
 
     /// False after a crash between storing a fetched snapshot and clearing the log, and after a cut.

@@ -57,6 +57,12 @@ impl Quarantine {
         sync_directory(&self.data_directory)
     }
 
+    pub fn link_corrupt_file(&self, path: &Path) -> io::Result<()> {
+        let target = self.data_directory.join(CORRUPT_FILE_NAME);
+        _ = fs::remove_file(&target);
+        fs::hard_link(path, &target).with_path(&target)
+    }
+
     /// Moves the last of `paths` first, so that a crash leaves a prefix of the data.
     pub fn add_files(&mut self, paths: &[PathBuf], corrupt_path: Option<&Path>) -> io::Result<()> {
         tracing::error!(
