@@ -7,4 +7,4 @@
 - **Rejected.** Fetching the block from a peer leaves an only archive without a repair, and fails if both have a bad header in the same segment. Skipping the block leaves its index entries above the oldest view, where they hide later expiries.
 - **Cost.** A repair scans the whole index, during which that segment is `unavailable` on this archive and does not expire. Replacing an index needs the space of two histories, as `history.replaced` did.
 - **What remains.** If the archiver or its compaction cannot read the index, it cannot compute further changes, and sets the history aside at once.
-- **Tests.** `an_only_archive_rebuilds_any_corrupt_or_missing_segment_from_its_index`, `a_corrupt_block_expires_like_any_other`, `keeps_a_history_with_a_corrupt_index_until_it_has_a_whole_copy`, and the case `history/corrupt-block-stops-copy`.
+- **Tests.** `an_only_archive_rebuilds_any_corrupt_or_missing_segment_from_its_index`, `a_corrupt_block_expires_like_any_other`, `keeps_a_history_with_a_corrupt_index_until_it_has_a_whole_copy`, and the cases `history/corrupt-block-stops-copy` and `history/expiry-of-corrupt-block-discards-history`.

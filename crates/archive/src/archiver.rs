@@ -125,6 +125,7 @@ impl Archiver {
                 Err(Interruption::Disk(error))
                     if is_corruption(&error) && self.find_last_height().is_some() =>
                 {
+                    self.archive.report_read_error(&error);
                     self.discard_history(&error)?;
                 }
                 Err(Interruption::Disk(error)) => return Err(error),
@@ -268,12 +269,13 @@ impl Archiver {
             }
             return Ok(false);
         }
-        history.repair_log().or_else(|error| {
+        let report_error = |error: &io::Error| drop(self.archive.report_read_error(error));
+        history.repair_log(report_error).or_else(|error| {
             if !is_corruption(&error) {
                 return Err(error);
             }
             self.archive.is_index_corrupt.store(true, Ordering::Relaxed);
-            self.archive.report_read_error(&error);
+            report_error(&error);
             Ok(false)
         })
     }

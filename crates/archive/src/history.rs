@@ -149,7 +149,8 @@ impl History {
 
     /// Does a slice of the work for a block of the log whose read has failed, and returns whether more
     /// remains. All blocks must be indexed. Only the index can cause an error of corruption.
-    pub fn repair_log(&self) -> io::Result<bool> {
+    /// `report_error` gets the error of the read, at the start of a repair.
+    pub fn repair_log(&self, report_error: impl FnOnce(&io::Error)) -> io::Result<bool> {
         let mut slot = self.repair.lock().expect("no holder of the lock panics");
         let mut repair = match slot.take() {
             Some(repair) => repair,
@@ -157,8 +158,9 @@ impl History {
                 let heights = self.get_oldest_height() + 1..=self.get_last_height();
                 let height = self.log.take_corrupt_height().filter(|it| heights.contains(it));
                 let Some(height) = height else { return Ok(false) };
-                if self.find_intact_block(height)?.is_some() {
-                    return Ok(false);
+                match self.log.read_block(height) {
+                    Err(error) if is_corruption(&error) => report_error(&error),
+                    result => return result.map(|_| false),
                 }
                 tracing::error!(%height, "a block of the history is corrupt, so its index rebuilds it");
                 LogRepair::start(&self.log, height)?

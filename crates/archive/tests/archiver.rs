@@ -340,6 +340,7 @@ fn a_corrupt_block_expires_like_any_other() {
         node.wait_for_height(80);
         node.release_states();
         assert!(!node.directory.path().join("history.replaced").exists());
+        assert_eq!(node.archive.get_read_error_count(), 1);
     }
     assert_equal_histories(&nodes, 80, 50);
 }

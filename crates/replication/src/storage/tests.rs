@@ -188,6 +188,24 @@ fn missing_snapshot_is_corruption_and_a_torn_segment_is_not() {
 }
 
 #[test]
+fn keeps_a_committed_log_that_starts_after_the_snapshot() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut storage, path) = (open_storage(directory.path()), directory.path().join("snapshot"));
+    append_entries(&mut storage, 1, 1..=30);
+    install_snapshot(&mut storage, LogPosition { term: 1, index: 5 }, LogWrite::default());
+    let old_snapshot = fs::read(&path).unwrap();
+    storage.hard_state.commit_index = 28;
+    let write = LogWrite { compact_through: Some(25), ..Default::default() };
+    install_snapshot(&mut storage, LogPosition { term: 1, index: 25 }, write);
+    drop(storage);
+    fs::write(path, old_snapshot).unwrap();
+    let (storage, snapshot) = Storage::open(directory.path(), CHAIN_ID, 0).unwrap();
+    let stored = storage.get_stored_state();
+    assert!(snapshot.is_none() && !stored.is_corrupt);
+    assert_eq!(stored.restart_point.position.index + stored.entries.len() as u64, 30);
+}
+
+#[test]
 fn store_stays_in_the_quarantine_of_a_corrupt_or_missing_snapshot_until_the_recovery() {
     let damages: [fn(PathBuf) -> io::Result<()>; 2] =
         [fs::remove_file, |path| fs::write(path, "corrupt")];
