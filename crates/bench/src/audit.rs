@@ -105,13 +105,11 @@ pub async fn audit_ledger(run: &Run) -> Result<()> {
         max_write_bytes: cluster.max_write_bytes.into(),
         max_delegations_per_write: cluster.max_delegations_per_write.into(),
     };
-    let mut headers = String::new();
-    if run.plan.scenario.match_groups.iter().any(|group| group.private_fraction > 0.0) {
-        let client = Client::new(profile)?.with_key(run.environment.auditor_key.clone());
-        let validity = Duration::from_nanos(run.plan.timeline.drain_end) + TOKEN_MARGIN;
-        let token = client.issue_reader_token(validity).await?;
-        headers = format!("Authorization: Bearer {token}\r\n");
-    }
+    // Only an administrator sees the encodings of checkpoint models and of private matches.
+    let client = Client::new(profile)?.with_key(run.environment.auditor_key.clone());
+    let validity = Duration::from_nanos(run.plan.timeline.drain_end) + TOKEN_MARGIN;
+    let token = client.issue_reader_token(validity).await?;
+    let headers = format!("Authorization: Bearer {token}\r\n");
     let nodes = Nodes { urls: &profile.http, connector: profile.create_connector()?, headers };
     let mut audit = Audit {
         run,

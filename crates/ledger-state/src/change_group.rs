@@ -96,6 +96,7 @@ mod tests {
         );
         let number = DelegationNumber(index as u64);
         DelegationChange {
+            has_private_keys: false,
             assignment: Assignment {
                 number,
                 origin: number,

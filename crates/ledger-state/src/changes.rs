@@ -87,15 +87,16 @@ impl State {
         mut visit: impl FnMut(Change) -> io::Result<()>,
     ) -> io::Result<()> {
         let listing = Listing::new("", None, u32::MAX).expect("the limit is not 0");
-        listing.iterate_records(self).try_for_each(|(key, view)| {
+        listing.iterate_records(self).try_for_each(|(key, mut view)| {
             let key = key.as_ref();
+            self.apply_marked_deletion(key, &mut view, Viewer::Anonymous);
             let is_shown = view.is_listed() && !self.is_private(key, &view);
             if is_shown { visit(view.to_change(key)) } else { Ok(()) }
         })
     }
 
     fn is_private(&self, key: &str, view: &RecordView<'_>) -> bool {
-        self.has_private_records() && self.hides_record(key, view, Viewer::Anonymous)
+        self.withholds_record(key, view, Viewer::Anonymous)
     }
 
     fn find_latest_row(&self, origin: DelegationNumber) -> Option<&Delegation> {
@@ -183,7 +184,10 @@ impl<V: SettledView> Comparison<'_, V> {
         key: &str,
         source: Option<DelegationNumber>,
     ) -> io::Result<Option<Change>> {
-        let (old_view, view) = (self.old_reader.read_record(key), self.reader.read_record(key));
+        let (mut old_view, mut view) =
+            (self.old_reader.read_record(key), self.reader.read_record(key));
+        self.parent.apply_marked_deletion(key, &mut old_view, Viewer::Anonymous);
+        self.state.apply_marked_deletion(key, &mut view, Viewer::Anonymous);
         let (old_lock, lock) = (old_view.find_lock(), view.find_lock());
         let was_private = self.parent.is_private(key, &old_view);
         let is_private = self.state.is_private(key, &view);
@@ -225,10 +229,12 @@ impl<V: SettledView> Comparison<'_, V> {
             (None, Some((&origin, lineage))) => {
                 let Lineage { owner, temporary, .. } = &**lineage.versions[0];
                 let (end_cause, has_outcome) = self.find_end_cause(origin);
+                let is_deleted =
+                    change.value.is_none() || !self.state.get_rules().hides_queued_deletions;
                 let cause = match () {
                     () if is_private => ChangeCause::Private,
                     () if lock.is_some() => ChangeCause::Payment,
-                    () if has_outcome && temporary.find_prefix(key).is_some() => {
+                    () if has_outcome && is_deleted && temporary.find_prefix(key).is_some() => {
                         ChangeCause::Cleanup
                     }
                     () if was_private && old_lock.is_none() => ChangeCause::Public,

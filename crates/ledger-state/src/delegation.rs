@@ -61,6 +61,8 @@ pub struct Delegation {
     pub upgrade_error: Option<Arc<str>>,
     /// Its program's view of presence, with one bit per slot.
     pub connected_slots: u64,
+    /// Has the bit of each slot that nobody has opened since its last reset.
+    pub unopened_slots: u64,
 }
 
 leasehold_protocol::define_layout!(Delegation {
@@ -73,6 +75,7 @@ leasehold_protocol::define_layout!(Delegation {
         public,
         upgrade_error,
         connected_slots,
+        unopened_slots,
     ],
 });
 

@@ -20,6 +20,7 @@ pub(crate) struct DelegationChange {
     pub assignment: Assignment,
     pub lineage: Arc<Lineage>,
     pub records: ChangedRecords,
+    pub has_private_keys: bool,
 }
 
 pub(crate) enum ChangedRecords {
@@ -39,7 +40,8 @@ impl LoggedWrite {
 
 impl DelegationChange {
     pub fn new(row: &Delegation, records: ChangedRecords) -> Self {
-        Self { assignment: row.assignment, lineage: row.lineage.clone(), records }
+        let (lineage, has_private_keys) = (row.lineage.clone(), row.has_private_keys());
+        Self { assignment: row.assignment, lineage, records, has_private_keys }
     }
 
     /// Counts the keys that a watch may have to report: all of them, unless the change names some.

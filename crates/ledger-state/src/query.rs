@@ -32,6 +32,9 @@ impl State {
             Answer::DelegationPage { delegations, .. } => {
                 delegations.iter_mut().for_each(|info| self.filter_info(info, viewer));
             }
+            Answer::Outcomes { entries, .. } => {
+                entries.iter_mut().for_each(|entry| self.filter_outcome(entry, viewer));
+            }
             _ => {}
         }
         Ok(answer)

@@ -111,4 +111,6 @@ define_rules! {
     redacts_locked_keys: Five,
     protects_resumable_private_records: Five,
     fixes_public_keys: Six,
+    hides_queued_deletions: Seven,
+    tracks_unopened_slots: Seven,
 }

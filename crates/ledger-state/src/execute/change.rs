@@ -58,7 +58,7 @@ impl<'a> Change<'a> {
         check_credits(operations, |key| principal.may_write(key))?;
         // This precedes any trial, on which an abandonment would make private records public.
         state.check_private_operations(signer, keys, operations)?;
-        if state.has_private_records() {
+        if state.has_private_names() {
             let locked_keys = keys.iter().take(locked_count.into());
             for (view, key) in state.read_views(locked_keys).into_iter().zip(keys.iter()) {
                 for holder in state.list_private_holders(key, &view) {
@@ -112,6 +112,8 @@ impl<'a> Change<'a> {
         views: &[RecordView<'_>],
     ) -> Result<Evaluation, Error> {
         state.check_credit_targets(self.operations)?;
+        let viewer = state.get_principal_viewer(self.signer);
+        let views = &*state.apply_marked_deletions(self.keys, views, viewer);
         let mut values = collect_values(views);
         let has_version = |index: RecordIndex, expected| {
             unpack_version(&views[usize::from(index)].version) == expected
@@ -129,11 +131,10 @@ impl<'a> Change<'a> {
         state.check_held_amounts(self.signer, self.operations)?;
         // Only growth moves the charge, so a principal at its quota can still update records.
         // The signer's usage must not show whether a record that it may not read has grown.
-        let viewer = state.get_principal_viewer(self.signer);
-        let may_hide = state.get_rules().hides_private_growth && state.has_private_records();
+        let may_hide = state.get_rules().hides_private_growth && state.has_private_names();
         let choose_payer = |((key, old), value): ((_, &RecordView<'_>), Option<&[u8]>)| {
             let has_grown = value.map(<[u8]>::len) > old.get_value().map(<[u8]>::len);
-            let is_hidden = may_hide && state.hides_record(key, old, viewer);
+            let is_hidden = may_hide && state.withholds_record(key, old, viewer);
             if has_grown || is_hidden { Some(self.signer) } else { old.payer }
         };
         let payers = self.keys.iter().zip(views).zip(values.iter()).map(choose_payer).collect();

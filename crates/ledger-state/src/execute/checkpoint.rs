@@ -237,6 +237,7 @@ fn prepare_checkpoint(
         last_tick: checkpoint.last_tick,
         program_status: checkpoint.program_status.clone(),
         connected_slots: checkpoint.get_connected_slots().unwrap_or(base.connected_slots),
+        unopened_slots: remove_opened_slots(base.unopened_slots, checkpoint),
         committed_height: height,
         slots,
         contents,
@@ -274,7 +275,8 @@ fn prepare_fence(
         )));
     }
     let slots = update_slots(&base.slots, &checkpoint.slots)?;
-    let row = Delegation { committed_height: height, slots, ..base.row.clone() };
+    let unopened_slots = remove_opened_slots(base.unopened_slots, checkpoint);
+    let row = Delegation { committed_height: height, slots, unopened_slots, ..base.row.clone() };
     Ok(PreparedCheckpoint {
         base: base.clone(),
         reverted_number: None,
@@ -358,6 +360,12 @@ fn check_progress(
         _ => return Ok(()),
     };
     Err(Error::Invalid(format!("the checkpoint of delegation {delegation} {problem}")))
+}
+
+/// Returns the bits of `slots` for which `checkpoint` starts no epoch.
+fn remove_opened_slots(slots: u64, checkpoint: &Checkpoint) -> u64 {
+    let opened = checkpoint.slots.iter().filter(|update| update.new_epochs.is_some());
+    opened.fold(slots, |slots, update| slots & !1u64.unbounded_shl(update.slot.into()))
 }
 
 fn update_slots(old: &[SlotState], updates: &[SlotUpdate]) -> Result<Arc<[SlotState]>, Error> {

@@ -46,7 +46,7 @@ impl State {
                     let view = RecordReader::new(self).read_record(key);
                     // A refusal would reveal the held amount of a private record.
                     let is_private =
-                        self.hides_record(key, &view, self.get_principal_viewer(signer));
+                        self.withholds_record(key, &view, self.get_principal_viewer(signer));
                     if is_private { 0 } else { view.get_held_amount() }
                 };
                 let total = totals.entry(key).or_insert_with(read_total);

@@ -50,6 +50,7 @@ impl State {
             sequence: predecessor.sequence,
             last_tick: predecessor.last_tick,
             connected_slots: predecessor.connected_slots,
+            unopened_slots: predecessor.unopened_slots,
             program_status: (predecessor.get_next_tick_ms())
                 .map(|time| time.saturating_add(skipped_ms))
                 .map(|time| {

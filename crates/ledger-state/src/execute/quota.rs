@@ -104,7 +104,8 @@ impl PendingBlock {
         let (views, viewer) =
             (self.state.read_views(keys.iter()), self.state.get_principal_viewer(signer));
         // A refusal must not depend on the size of a private record.
-        if keys.iter().zip(&views).any(|(key, view)| self.state.hides_record(key, view, viewer)) {
+        if keys.iter().zip(&views).any(|(key, view)| self.state.withholds_record(key, view, viewer))
+        {
             return None;
         }
         let (mut prerequisites, taken_keys) = (Prerequisites::default(), change.list_taken_keys());

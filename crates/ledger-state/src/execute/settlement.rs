@@ -126,7 +126,12 @@ impl PendingBlock {
                 row.lineage.temporary.remainders.is_empty() && !self.state.has_refunds(row.into());
             match self.payment_quota > 0 || is_free {
                 true => self.run_refunds(row),
-                false => self.schedule_settlement(Task::Settle, row.assignment.origin),
+                false => {
+                    if row.has_secret_records() && self.state.get_rules().hides_queued_deletions {
+                        self.state.maps.private.mark_deletion(row.assignment.origin);
+                    }
+                    self.schedule_settlement(Task::Settle, row.assignment.origin);
+                }
             }
         }
     }

@@ -29,10 +29,15 @@ impl PendingBlock {
         let current = self.get_row(latest).terms.slot_generations.get_generation(slot);
         let next = generation.checked_add(1);
         match next.filter(|_| current == generation) {
-            Some(next) => self.update_terms(latest, |terms| {
-                terms.slot_generations.raise_generation(slot, next);
-                terms.closed_slots &= !(1 << slot);
-            }),
+            Some(next) => {
+                if self.state.get_rules().tracks_unopened_slots {
+                    self.state.update_charged_row(latest, |row| row.unopened_slots |= 1 << slot);
+                }
+                self.update_terms(latest, |terms| {
+                    terms.slot_generations.raise_generation(slot, next);
+                    terms.closed_slots &= !(1 << slot);
+                });
+            }
             // The repetition of a reset must not remove the player who has taken the slot since.
             None if next == Some(current) => {}
             None => {

@@ -125,6 +125,7 @@ impl PendingBlock {
             return Default::default();
         }
         let temporary = &row.lineage.temporary;
+        self.state.maps.private.unmark_deletion(row.assignment.origin);
         self.update_delegation(row.get_number(), ChangedRecords::Locks, |row| {
             row.has_deleted_temporary = true;
         });

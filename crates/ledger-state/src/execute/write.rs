@@ -224,6 +224,7 @@ impl PendingBlock {
             program_status: None,
             upgrade_error: None,
             connected_slots: 0,
+            unopened_slots: 0,
             committed_height: assignment.start_height,
             slots: Arc::default(),
             contents,

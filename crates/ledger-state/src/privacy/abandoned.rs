@@ -22,7 +22,8 @@ impl State {
                 | Query::UnreachableDelegation(_)
                 | Query::DelegationByName { .. }
                 | Query::DelegationByOrigin(_)
-                | Query::ListDelegations { .. } => true,
+                | Query::ListDelegations { .. }
+                | Query::Outcomes { .. } => true,
                 _ => false,
             }
     }

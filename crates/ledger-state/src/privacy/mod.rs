@@ -3,23 +3,32 @@
 //! A key is private while the [`Privacy`] of the delegation that holds it says so. Several
 //! delegations may therefore share a prefix, and none hides another's records. An absent key that
 //! nobody holds is also withheld under a private prefix, or it would show which keys are held.
+//!
+//! Invariant: no output for a viewer depends on a key or a value that is hidden from it. Every read
+//! and watch of a record passes through [`State::redact_view`].
 
 mod abandoned;
 mod temporary;
+mod transactions;
 mod withholding;
 
 use leasehold_protocol::{
-    Access, Body, CommittedState, DelegationInfo, DelegationNumber, Error, KeyIdentity, KeyList,
-    KeySet, KeyTable, Permission, Principal, PrincipalId, Privacy, PublicKeys, RecordIndex,
-    RecordSet, Records, Token, decode_operations, iterate_credits,
+    AbandonCause, Access, CommittedState, Continuation, DelegationInfo, DelegationNumber, End,
+    Error, KeyIdentity, KeyList, KeySet, KeyTable, Outcome, OutcomeEntry, Permission, Principal,
+    PrincipalId, Privacy, PublicKeys, RecordIndex, RecordSet, Records, SlotGeneration, SlotIndex,
+    Token, decode_operations,
 };
 
+use self::temporary::hides_ended_recording;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::prefixes::encode_prefix;
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::store::{ByteMap, define_map_set};
+use crate::tables::tasks::Task;
 
+/// Replaces a program's text, which may quote a record.
+const PRIVATE_TEXT: &str = "the text is private";
 /// No key has this byte.
 const LIST_ENTRY: [u8; 1] = [0xfc];
 
@@ -27,7 +36,8 @@ define_map_set! {
     struct PrivatePrefixes {
         /// `encode_prefix` to the number of names without an outcome that have declared it.
         /// `LIST_ENTRY` counts the lists of public keys in the same way.
-        /// It also has the entries of [`withholding`], whose names are still counted.
+        /// It also has the entries of [`withholding`], whose names are still counted, and those of
+        /// [`temporary`].
         private_prefixes: ByteMap,
     }
 }
@@ -43,6 +53,8 @@ pub enum Viewer<'a> {
     Holder {
         origin: DelegationNumber,
         readable: Option<&'a KeySet>,
+        /// See `Access::find_reset`.
+        reset: Option<(SlotIndex, SlotGeneration)>,
     },
 }
 
@@ -53,8 +65,16 @@ impl Viewer<'_> {
             Self::Anonymous => false,
             Self::Unrestricted => true,
             Self::Principal(id, _) => id == owner,
-            Self::Holder { origin: held, readable } => held == origin && readable.is_none(),
+            Self::Holder { origin: held, readable, .. } => held == origin && readable.is_none(),
         }
+    }
+
+    /// Whether `row` was succeeded before this viewer took its slot from another player.
+    fn follows_delegation(self, row: &Delegation) -> bool {
+        let Self::Holder { reset: Some((slot, generation)), .. } = self else { return false };
+        row.end.as_ref().is_some_and(|end| end.continuation.get_successor().is_some())
+            && (row.terms.slot_generations.get_generation(slot) < generation
+                || row.unopened_slots.unbounded_shr(slot.into()) & 1 == 1)
     }
 }
 
@@ -97,88 +117,20 @@ impl PrivatePrefixes {
     }
 }
 
-/// What a transaction and its receipt can show.
-#[derive(Default)]
-struct Exposure<'a> {
-    /// Every key or prefix in any field.
-    keys: Vec<&'a str>,
-    /// Those of which it can show any record or key.
-    delegations: Vec<DelegationNumber>,
-}
-
-impl<'a> Exposure<'a> {
-    /// Returns `None` if that can be any record.
-    fn new(body: &'a Body) -> Option<Self> {
-        let mut exposure = Self::default();
-        match body {
-            Body::Write { keys, operations } => exposure.add_keys(&[keys], &[operations]),
-            Body::Delegate(_) | Body::DelegateBatch(_) => {
-                for it in body.get_delegates() {
-                    let lists = [&it.keys, &it.prefixes, &it.unlocked_keys];
-                    exposure.add_keys(&lists, &[&it.operations, &it.refunds]);
-                    exposure.keys.extend(it.temporary.remainders.iter().map(|it| &*it.target));
-                }
-            }
-            Body::AddKeys(it) => {
-                exposure.add_keys(&[&it.keys, &it.unlocked_keys], &[&it.operations, &it.refunds]);
-                exposure.delegations.push(it.delegation);
-            }
-            Body::Commit(commit) => {
-                for checkpoint in &commit.checkpoints {
-                    exposure.add_keys(&[], &[checkpoint.get_credits()]);
-                    exposure.delegations.push(checkpoint.delegation);
-                }
-            }
-            // Their receipts name a key that the owner may no longer write.
-            Body::Extend(extensions) => {
-                exposure.delegations.extend(extensions.iter().map(|it| it.0))
-            }
-            Body::Resume { delegations, .. } | Body::ReplaceProgram { delegations, .. } => {
-                exposure.delegations.extend(delegations)
-            }
-            // Its samples may come from any delegation that its executor has had.
-            Body::PublishModel { .. } => return None,
-            Body::Revoke(_)
-            | Body::RevokeLease(_)
-            | Body::ReportUnreachable(_)
-            | Body::RevokeUnreachable(_)
-            | Body::RevokeRange { .. }
-            | Body::RevertUnreachable { .. }
-            | Body::WithdrawRevokes(_)
-            | Body::DeclineRecoveries { .. }
-            | Body::Close(_)
-            | Body::CloseSlots { .. }
-            | Body::ResetSlot { .. }
-            | Body::Register(_)
-            | Body::Expire(_)
-            | Body::Administer { .. }
-            | Body::Cordon { .. }
-            | Body::SetQuota(_)
-            | Body::FinalizeUpgrade(_)
-            | Body::RetireNames { .. }
-            | Body::Reconfigure { .. }
-            | Body::DeployProgram(_)
-            | Body::RemoveProgram(_) => {}
-        }
-        Some(exposure)
-    }
-
-    /// A credit among `operations` names its target itself.
-    fn add_keys(&mut self, lists: &[&'a KeyList], operations: &[&'a [u8]]) {
-        self.keys.extend(lists.iter().flat_map(|list| list.iter()));
-        self.keys.extend(operations.iter().flat_map(|it| iterate_credits(it)).map(|it| it.target));
-    }
-}
-
 /// Whether `viewer` holds a token of the name of `row` whose `readable` has `key`.
 fn is_readable_by_token(row: &Delegation, key: &str, viewer: Viewer<'_>) -> bool {
-    matches!(viewer, Viewer::Holder { origin, readable: Some(readable) }
+    matches!(viewer, Viewer::Holder { origin, readable: Some(readable), .. }
         if origin == row.assignment.origin && readable.contains(key))
 }
 
 impl State {
     /// If false, every viewer reads the same records.
     pub fn has_private_records(&self) -> bool {
+        self.has_private_names() || self.maps.tasks.has_task(Task::Settle)
+    }
+
+    /// If false, [`Self::withholds_record`] is false for every key.
+    pub(crate) fn has_private_names(&self) -> bool {
         self.maps.private.private_prefixes.len() > 0
     }
 
@@ -199,7 +151,8 @@ impl State {
         let is_valid = (self.find_info(self.find_latest_number(origin), false))
             .is_some_and(|info| info.owner == id && token.access.check_slot(&info.terms).is_ok());
         let readable = token.access.get_scope().and_then(|scope| scope.readable.as_ref());
-        if is_valid { Viewer::Holder { origin, readable } } else { Viewer::Anonymous }
+        let reset = token.access.find_reset();
+        if is_valid { Viewer::Holder { origin, readable, reset } } else { Viewer::Anonymous }
     }
 
     pub(crate) fn get_principal_viewer(&self, id: PrincipalId) -> Viewer<'_> {
@@ -239,14 +192,43 @@ impl State {
             && !is_readable_by_token(row, key, viewer)
     }
 
-    /// `view` is that of `key`.
+    /// Reduces `view`, which is that of `key`, to what `viewer` may see. Returns whether the record
+    /// reads as private, in which case it keeps only its holder.
+    pub(crate) fn redact_view(
+        &self,
+        key: &str,
+        view: &mut RecordView<'_>,
+        viewer: Viewer<'_>,
+    ) -> bool {
+        if self.hides_undeleted_record(key, view, viewer) {
+            *view = RecordView::default();
+        }
+        let is_private = self.withholds_record(key, view, viewer);
+        if is_private {
+            *view = RecordView { holder: view.holder, ..RecordView::default() };
+        }
+        is_private
+    }
+
+    /// Whether [`Self::redact_view`] hides the record.
     pub(crate) fn hides_record(
         &self,
         key: &str,
         view: &RecordView<'_>,
         viewer: Viewer<'_>,
     ) -> bool {
+        self.hides_undeleted_record(key, view, viewer) || self.withholds_record(key, view, viewer)
+    }
+
+    /// Whether the record reads as private. Blocks depend on this, so a change needs a rule.
+    pub(crate) fn withholds_record(
+        &self,
+        key: &str,
+        view: &RecordView<'_>,
+        viewer: Viewer<'_>,
+    ) -> bool {
         match view.holder {
+            _ if !self.has_private_names() => false,
             Some(row) if row.is_active() || row.is_resumable() => {
                 self.hides_held_key(row, key, viewer)
             }
@@ -261,7 +243,7 @@ impl State {
                     Viewer::Anonymous => false,
                     Viewer::Unrestricted => true,
                     Viewer::Principal(_, principal) => principal.may_write(key),
-                    Viewer::Holder { origin, readable } => {
+                    Viewer::Holder { origin, readable, .. } => {
                         let row = self.find_delegation(self.find_latest_number(origin));
                         row.is_some_and(|row| row.lineage.private_prefixes.has_prefix_of(key))
                             && readable.is_none_or(|set| set.contains(key))
@@ -276,13 +258,8 @@ impl State {
     pub(crate) fn read_records(&self, keys: &KeyList, viewer: Viewer<'_>) -> Records {
         let mut views = self.read_views(keys.iter());
         let mut hidden_indexes = Vec::new();
-        if self.has_private_records() {
-            for (index, (key, view)) in keys.iter().zip(&mut views).enumerate() {
-                if self.hides_record(key, view, viewer) {
-                    *view = RecordView { holder: view.holder, ..RecordView::default() };
-                    hidden_indexes.push(index);
-                }
-            }
+        for (index, (key, view)) in keys.iter().zip(&mut views).enumerate() {
+            hidden_indexes.extend(self.redact_view(key, view, viewer).then_some(index));
         }
         let mut records = collect_records(self, &views);
         hidden_indexes.into_iter().for_each(|index| records.metadata[index].is_private = true);
@@ -309,6 +286,7 @@ impl State {
         mut checkpoint: CommittedState,
         viewer: Viewer<'_>,
     ) -> CommittedState {
+        let viewer = if viewer.follows_delegation(row) { Viewer::Anonymous } else { viewer };
         let table = &checkpoint.keys;
         let hides_ended_key = |key| {
             self.hides_taken_key(row, key, viewer) || self.hides_temporary_key(row, key, viewer)
@@ -348,12 +326,22 @@ impl State {
         let latest = self.find_delegation(self.find_latest_number(info.assignment.origin));
         if (info.program_error.is_some() || info.upgrade_error.is_some())
             && (latest.is_some_and(|row| self.is_restricted(row, viewer))
-                || self.hides_abandoned_text(info, viewer))
+                || self.hides_abandoned_text(info, viewer)
+                || hides_ended_recording(info, viewer))
         {
             let texts = info.program_error.iter_mut().chain(&mut info.upgrade_error);
-            texts.for_each(|text| "the text is private".clone_into(text));
+            texts.for_each(|text| PRIVATE_TEXT.clone_into(text));
         }
-        let Some(row) = latest else { return };
+        if hides_ended_recording(info, viewer)
+            && let Some(End { continuation: Continuation::Terminal(outcome), .. }) = &mut info.end
+            && let Outcome::Abandoned(AbandonCause::ProgramFailed(text)) = outcome
+        {
+            PRIVATE_TEXT.clone_into(text);
+        }
+        let own = self.find_delegation(info.assignment.number);
+        let Some(row) = latest.or(own) else { return };
+        let is_later = own.is_some_and(|own| viewer.follows_delegation(own));
+        let viewer = if is_later { Viewer::Anonymous } else { viewer };
         if let Some(keys) = &mut info.keys {
             // Under a private prefix, a taken key stays a secret only while some delegation has one of it.
             let is_hidden = |key: &str| {
@@ -368,35 +356,14 @@ impl State {
         }
     }
 
-    /// Returns whether a transaction's encoding, or the receipt that its ID finds, could show
-    /// `viewer` a private record. Its result does not matter, since a failed one can be in a block.
-    /// This is the state after that block.
-    pub fn hides_transaction(&self, body: &Body, viewer: Viewer<'_>) -> bool {
-        if matches!(viewer, Viewer::Unrestricted) {
-            return false;
+    /// Removes the text of the program, as [`Self::filter_info`] does.
+    pub(crate) fn filter_outcome(&self, entry: &mut OutcomeEntry, viewer: Viewer<'_>) {
+        if let Outcome::Abandoned(AbandonCause::ProgramFailed(text)) = &mut entry.outcome
+            && (self.find_info(entry.number, false))
+                .is_some_and(|info| hides_ended_recording(&info, viewer))
+        {
+            PRIVATE_TEXT.clone_into(text);
         }
-        // Also one that failed, since its owner will repeat it.
-        let is_private = |request: &leasehold_protocol::Delegate| {
-            !request.private_prefixes.is_empty() || request.public.is_some()
-        };
-        if body.get_delegates().iter().any(is_private) || self.hides_final_commit(body, viewer) {
-            return true;
-        }
-        if !self.has_private_records() {
-            return false;
-        }
-        let Some(Exposure { keys, delegations }) = Exposure::new(body) else { return true };
-        let hides_delegation = |number| {
-            let latest = self.find_latest_number(self.find_origin(number));
-            match self.find_delegation(latest) {
-                Some(row) => self.is_restricted(row, viewer),
-                // The number of a recovery that did not commit may stand for any delegation.
-                None => self.find_info(number, false).is_none(),
-            }
-        };
-        let mut reader = RecordReader::new(self);
-        delegations.into_iter().any(hides_delegation)
-            || keys.into_iter().any(|key| self.hides_record(key, &reader.read_record(key), viewer))
     }
 
     /// Refuses to lock `claim`, a key or a prefix, if it overlaps private records of the ended
@@ -438,13 +405,14 @@ impl State {
         operations: &[u8],
     ) -> Result<(), Error> {
         use leasehold_protocol::Operation::{Delete, Put, Transfer};
-        if !self.has_private_records() {
+        if !self.has_private_names() {
             return Ok(());
         }
         let (viewer, views) = (self.get_principal_viewer(signer), self.read_views(keys.iter()));
+        let views = self.apply_marked_deletions(keys, &views, viewer);
         let is_hidden = |&index: &RecordIndex| {
             let view = views.get(usize::from(index));
-            view.is_some_and(|view| self.hides_record(keys.get_key(index), view, viewer))
+            view.is_some_and(|view| self.withholds_record(keys.get_key(index), view, viewer))
         };
         let read_indexes =
             decode_operations(operations).flatten().flat_map(|operation| match operation {

@@ -110,7 +110,7 @@ impl State {
         key: &str,
         view: &RecordView<'a>,
     ) -> Vec<&'a Delegation> {
-        if !self.has_private_records() {
+        if !self.has_private_names() {
             return Vec::new();
         }
         let private = &self.maps.private;
@@ -136,7 +136,7 @@ impl State {
         key: &str,
         principal: PrincipalId,
     ) -> Vec<DelegationNumber> {
-        if !self.has_private_records() {
+        if !self.has_private_names() {
             return Vec::new();
         }
         let (view, viewer) =

@@ -88,6 +88,11 @@ impl Tasks {
         (key < &end[..]).then_some(key)
     }
 
+    pub fn has_task(&self, task: Task) -> bool {
+        let start = encode_tuple(&[task as u64]);
+        self.tasks.iterate_from(&start).next().is_some_and(|(key, _)| key.starts_with(&start))
+    }
+
     pub fn has_due_task(&self, task: Task, height: Height) -> bool {
         self.find_due_key(task, height).is_some()
     }

@@ -59,7 +59,7 @@ impl BlockEffects {
             let view = reader.read_record(key);
             let value = view.get_value();
             if view.get_held_amount() > 0
-                || (state.has_private_records() && state.hides_record(key, &view, viewer))
+                || state.hides_record(key, &view, viewer)
                 || (value.is_some() && *version.get_or_insert(view.version) != view.version)
             {
                 return None;

@@ -18,11 +18,13 @@ use crate::logged_changes::{ChangedRecords, DelegationChange, LoggedWrite};
 use crate::records::{RecordReader, RecordView, collect_records};
 use crate::{BlockEffects, State, Viewer};
 
-/// Why a key is considered for a watch block. If there are both reasons, the first counts.
+/// Why a key is considered for a watch block. If there are several reasons, the first counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ChangeKind {
     /// The block changed its value, its lock or its held amount.
     Direct,
+    /// The same, in a delegation with private records. It may list keys that were never public.
+    Private,
     /// Its delegation changed, which can change why a credit is held, or who may read it.
     Indirect,
 }
@@ -72,6 +74,7 @@ impl DelegationChange {
     fn get_kind(&self) -> ChangeKind {
         match self.records {
             ChangedRecords::None => ChangeKind::Indirect,
+            _ if self.has_private_keys => ChangeKind::Private,
             _ => ChangeKind::Direct,
         }
     }
@@ -88,7 +91,7 @@ impl WatchIndex {
         let mut indirect_keys = Vec::new();
         let mut origins = BTreeSet::from_iter(log.settled_origins.iter().copied());
         for (position, change) in log.delegation_changes.iter().enumerate() {
-            let DelegationChange { assignment, lineage, records } = change;
+            let DelegationChange { assignment, lineage, records, .. } = change;
             index.by_origin.entry(assignment.origin).or_default().push(position);
             match records {
                 ChangedRecords::Keys(_) => direct_keys.extend(change.iterate_keys()),
@@ -198,25 +201,29 @@ impl BlockEffects {
         {
             let (key, kind) = changes.get_change(position);
             let mut view = reader.read_record(key);
+            let is_private = state.redact_view(key, &mut view, viewer);
             let mut read_old_view = || {
                 Some(old_reader.read_record(key)).filter(|it| !parent.hides_record(key, it, viewer))
             };
-            if state.has_private_records() && state.hides_record(key, &view, viewer) {
-                // The name of any other key may be a secret.
-                if !read_old_view().is_some_and(|old| parent.is_tracked(key, &old)) {
-                    continue;
-                }
-                // A withheld key without such a holder is absent.
-                let holder = view.holder.filter(|row| row.get_outcome().is_none());
-                private_indexes.extend(holder.map(|_| keys.len()));
-                view = RecordView { holder, ..RecordView::default() };
-            } else if kind == ChangeKind::Indirect
+            if kind == ChangeKind::Indirect
+                && !is_private
                 && read_old_view().map(|old| parent.describe_record(&old))
                     == Some(state.describe_record(&view))
             {
                 continue;
-            } else if !state.is_tracked(key, &view) {
-                view = RecordView::default();
+            }
+            if is_private || !state.is_tracked(key, &view) {
+                // The name of a key that the viewer has not seen may be a secret.
+                let is_known = |old| {
+                    parent.is_tracked(key, &old) || (kind == ChangeKind::Direct && !is_private)
+                };
+                if !read_old_view().is_some_and(is_known) {
+                    continue;
+                }
+                // A withheld key without such a holder is absent.
+                let holder = view.holder.filter(|row| is_private && row.get_outcome().is_none());
+                private_indexes.extend(holder.map(|_| keys.len()));
+                view = RecordView { holder, ..RecordView::default() };
             }
             value_bytes += view.get_value().map_or(0, <[u8]>::len);
             keys.push(key.to_owned());

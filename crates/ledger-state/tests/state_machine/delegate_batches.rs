@@ -63,7 +63,7 @@ fn hides_a_batch_with_a_private_request_or_a_private_key() {
     let private = Delegate { private_prefixes, ..create_request(11) };
     let is_hidden = |ledger: &Ledger, request| {
         let body = Body::DelegateBatch(vec![create_request(10), request]);
-        ledger.state.hides_transaction(&body, Viewer::Anonymous)
+        ledger.get_effects().hides_transaction(&body, Viewer::Anonymous)
     };
     assert!(is_hidden(&ledger, private.clone()));
     ledger.submit_delegate(private).unwrap();

@@ -195,6 +195,7 @@ pub struct Ledger {
     /// The last block's changes of the settled view, unless the ledger is too large to check them.
     pub changes: Vec<Change>,
     mirror: Option<change_check::SettledMirror>,
+    pub checks_changes: bool,
     pub checks_prefetching: bool,
     nonce: u64,
 }
@@ -208,6 +209,12 @@ impl Ledger {
         Self::from_state(State::from_genesis(&create_genesis(parameters), None).unwrap())
     }
 
+    pub fn with_version(version: BlockVersion) -> Self {
+        let mut state = Self::new().state;
+        state.set_active_version(version as u8);
+        Self::from_state(state)
+    }
+
     pub fn from_state(state: State) -> Self {
         Self {
             parent: state.clone(),
@@ -216,6 +223,7 @@ impl Ledger {
             changes: Vec::new(),
             mirror: None,
             healthy_leases: Vec::new(),
+            checks_changes: true,
             checks_prefetching: false,
             nonce: 0,
         }
@@ -280,7 +288,7 @@ impl Ledger {
             check_watches(&self.state, &effects, Viewer::Anonymous);
         }
         self.changes.clear();
-        if state.get_key_count() <= MAX_CHANGE_CHECK_KEYS {
+        if self.checks_changes && state.get_key_count() <= MAX_CHANGE_CHECK_KEYS {
             let create_mirror = || change_check::SettledMirror::new(&self.state);
             self.changes = self.mirror.get_or_insert_with(create_mirror).check_block(&effects);
         }

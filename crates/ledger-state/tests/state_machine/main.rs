@@ -39,6 +39,7 @@ mod regions;
 mod remainders;
 mod repeated_joins;
 mod revoke_authors;
+mod secrets;
 mod settlement;
 mod sharing;
 mod snapshots;

@@ -71,8 +71,9 @@ fn hides_a_transaction_that_names_a_private_key_in_any_field() {
     };
     for (key, is_private) in [(SECRET, true), ("other/hand/absent", true), ("other/bank", false)] {
         let mut bodies = create_bodies(key);
-        bodies
-            .retain(|(_, it)| ledger.state.hides_transaction(it, Viewer::Anonymous) != is_private);
+        bodies.retain(|(_, it)| {
+            ledger.get_effects().hides_transaction(it, Viewer::Anonymous) != is_private
+        });
         assert_eq!(Vec::from_iter(bodies.into_iter().map(|(name, _)| name)), [""; 0], "{key}");
     }
 }
@@ -90,7 +91,7 @@ fn hides_an_extension_whose_receipt_names_a_private_key() {
     let results = ledger.submit_all(vec![(ADMINISTRATOR, withdrawal), (OWNER, extension.clone())]);
     assert!(format!("{results:?}").contains(SECRET), "{results:?}");
     for body in [extension, create_resume(&[game.number])] {
-        assert!(ledger.state.hides_transaction(&body, Viewer::Anonymous));
+        assert!(ledger.get_effects().hides_transaction(&body, Viewer::Anonymous));
     }
 }
 
@@ -170,7 +171,7 @@ fn unlisted_records_are_private_until_the_outcome_as_those_under_a_private_prefi
     let game = ledger.submit_delegate(request.clone()).unwrap();
     let addition = crate::keys::create_addition(game.number, &[KEYS[2]]);
     ledger.submit(OWNER, Body::AddKeys(addition)).unwrap();
-    assert!(ledger.state.hides_transaction(&Body::Delegate(request), Viewer::Anonymous));
+    assert!(ledger.get_effects().hides_transaction(&Body::Delegate(request), Viewer::Anonymous));
     let list_private = |ledger: &Ledger| {
         let query = Query::Records(KeyList::new(KEYS).unwrap());
         let answer = ledger.state.answer_viewer(&query, Viewer::Anonymous);

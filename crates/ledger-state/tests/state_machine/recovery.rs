@@ -367,5 +367,5 @@ fn block_hides_a_checkpoint_whose_recovery_has_closed() {
     game.ledger.submit_batch(OWNER, Body::Revoke(vec![game.first.number])).unwrap();
     let checkpoint = Checkpoint { delegation: offers[0].notice.number, ..game.pending.clone() };
     let commit = game.ledger.create_commit(lease, vec![checkpoint]);
-    assert!(game.ledger.state.hides_transaction(&commit, Viewer::Anonymous));
+    assert!(game.ledger.get_effects().hides_transaction(&commit, Viewer::Anonymous));
 }

@@ -92,7 +92,8 @@ pub fn check_watches(parent: &State, effects: &BlockEffects, viewer: Viewer<'_>)
                 was_shown == change.is_some()
                     && change.is_none_or(|it| it == expected || *it == Record::default())
             } else {
-                change.map_or(!was_shown, |it| *it == Record::default())
+                // A key that the viewer could not read has no entry in its copy, and may be a secret.
+                change.map_or(!was_shown, |it| *it == Record::default() && !old.1.is_private)
             };
             assert!(
                 is_correct,

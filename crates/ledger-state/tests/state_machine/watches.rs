@@ -34,9 +34,11 @@ fn check_history(seed: u64) {
         let infos = list_live_delegations(&parent);
         for info in infos.iter().filter(|info| !info.private_prefixes.is_empty()).rev().take(2) {
             let origin = info.assignment.origin;
-            viewers.extend(
-                [None, Some(&readable)].map(|readable| Viewer::Holder { origin, readable }),
-            );
+            viewers.extend([None, Some(&readable)].map(|readable| Viewer::Holder {
+                origin,
+                readable,
+                reset: None,
+            }));
         }
         for viewer in viewers {
             check_watches(&parent, generator.ledger.get_effects(), viewer);

@@ -41,11 +41,11 @@ pub(super) async fn get_block(
     let record = server.node.get_block(height);
     let record = record.ok_or_else(|| Error::NotFound(format!("a recent block {height}")))?;
     let (token, view) = (server.verify_token()?, server.node.get_view());
-    let (viewer, state) = (view.state.find_viewer(token.as_deref()), record.effects.get_state());
+    let viewer = view.state.find_viewer(token.as_deref());
     let is_private = |transaction: &TransactionRecord| {
         // One that does not decode is of an earlier version, which had no private records.
         SignedTransaction::decode(transaction.encoding.clone())
-            .is_ok_and(|signed| state.hides_transaction(&signed.transaction.body, viewer))
+            .is_ok_and(|signed| record.effects.hides_transaction(&signed.transaction.body, viewer))
     };
     let transactions = record.iterate_charged().map(|transaction| {
         let private = transaction.0.iter().any(is_private);

@@ -3,10 +3,10 @@
 use std::io::{BufRead, BufReader};
 use std::ops::RangeInclusive;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use leasehold_api::{Base64, Block};
 use leasehold_cluster::NodeId;
-use leasehold_protocol::Height;
+use leasehold_protocol::{Access, Height, Token, format_token};
 use serde_json::{Value, json};
 use ureq::http::Response;
 use ureq::{Agent, Body};
@@ -23,10 +23,25 @@ impl System {
         Http::new(&self.get_node(node).http)
     }
 
+    /// Reads as an administrator, because only one gets the encodings of checkpoint models.
     pub fn fetch_blocks(&self, heights: RangeInclusive<Height>) -> Result<Vec<Block>> {
         let http = self.create_http(self.find_leader(TIMEOUT)?);
-        let fetch =
-            |height| Ok(serde_json::from_value(http.get_json(&format!("/v1/blocks/{height}"))?)?);
+        let profile = self.get_principal_profile("admin")?;
+        let key = profile.load_key()?.expect("the administrator has a key");
+        let token = Token {
+            chain_id: profile.chain_id,
+            signer: key.get_public_key(),
+            valid_until_height: Height(u64::MAX),
+            access: Access::Reader,
+        };
+        let authorization = format!("Bearer {}", format_token(&token.sign(&key)));
+        let fetch = |height| {
+            let request = http.agent.get(format!("{}/v1/blocks/{height}", http.base_url));
+            let (status, body) =
+                read_json(request.header("Authorization", &authorization).call()?)?;
+            ensure!(status == 200, "block {height} returned {status}: {body}");
+            Ok(serde_json::from_value(body)?)
+        };
         heights.start().iterate_through(*heights.end()).map(fetch).collect()
     }
 }

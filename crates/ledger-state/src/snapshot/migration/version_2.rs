@@ -323,6 +323,7 @@ impl Delegation {
             last_tick: self.last_tick,
             program_status: None,
             connected_slots: 0,
+            unopened_slots: 0,
             upgrade_error: None,
             public: Default::default(),
             committed_height: self.committed_height,
