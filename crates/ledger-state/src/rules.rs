@@ -37,6 +37,7 @@ define_rules! {
     limits_quota_reserve: Five,
     tracks_allowances: Six,
     separates_memory_limits: Six,
+    inherits_claims_once: Seven,
 
     // Leases and placement
     checks_executor_versions: Six,

@@ -23,6 +23,10 @@ use crate::store::encode_tuple;
 const POOL_DIVISOR: u64 = 8;
 const MIN_POOL_BYTES: u64 = 64 << 20;
 
+/// Allowances claim only this fraction of the free bytes beyond the pool, so that the claims which
+/// failovers count a second time still leave room.
+const SPARE_DIVISOR: u64 = 4;
+
 /// The reserve for credits is this fraction of the greatest pool. The rest covers the allowances
 /// that are outstanding when a quota becomes full.
 const CREDIT_RESERVE_DIVISOR: u64 = 2;
@@ -119,9 +123,10 @@ impl State {
         let max_pool_bytes = compute_max_pool_bytes(quota.memory_limit_bytes);
         let pool_bytes = free_bytes.min(max_pool_bytes);
         let reserve_bytes = max_pool_bytes / CREDIT_RESERVE_DIVISOR;
+        let spare_divisor = if self.get_rules().inherits_claims_once { SPARE_DIVISOR } else { 1 };
         LeaseShare {
             pool_bytes: divide_bytes(pool_bytes),
-            spare_bytes: (free_bytes - pool_bytes) / lease_count,
+            spare_bytes: (free_bytes - pool_bytes) / spare_divisor / lease_count,
             credit_bytes: divide_bytes(reserve_bytes.saturating_sub(self.get_used_reserve(owner))),
         }
     }

@@ -12,8 +12,8 @@ use leasehold_protocol::{
     UsageKind, iterate_credits,
 };
 
-use super::PendingBlock;
 use super::change::{Change, Prerequisites};
+use super::{PendingBlock, create_overload_error};
 use crate::State;
 use crate::delegation::Delegation;
 use crate::limits::{LimitSubject, Resource};
@@ -84,6 +84,10 @@ impl PendingBlock {
                     None => "the chain's state".to_owned(),
                 };
                 subject.extend(matches!(resource, Resource::Memory).then_some(" in memory"));
+                if size <= new_limit {
+                    let reason = format!("executors have yet to return allowances for {subject}");
+                    return Err(create_overload_error(reason));
+                }
                 return Err(Error::QuotaExceeded { subject, size, limit });
             }
         }

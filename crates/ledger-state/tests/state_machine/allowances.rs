@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
+use crate::permissions::create_administer;
 
 const LIMIT: u64 = 400_000;
 const MAX_FEED_LAG: usize = 5;
@@ -129,7 +130,50 @@ fn a_reduced_allowance_is_reserved_until_its_executor_confirms_it() {
         ledger.submit_delegate(Delegate { placement, ..create_delegate(name, &[name]) }).unwrap();
     }
     let write = create_put("direct", &"x".repeat(60_000));
-    assert_matches!(ledger.submit(OWNER, write.clone()), Err(Error::QuotaExceeded { .. }));
+    assert_matches!(ledger.submit(OWNER, write.clone()), Err(Error::Overloaded { .. }));
     ledger.advance_blocks(2 * RENEWAL_BLOCKS);
     ledger.submit(OWNER, write).unwrap();
+}
+
+/// Each of 20 owners has protected delegations on all 5 leases. Returns the result of a small write
+/// after the first lease's four groups have failed over.
+fn write_after_failover(version: BlockVersion) -> Result<Effect, Error> {
+    let mut ledger = Ledger::with_version(version);
+    ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(128 << 20))).unwrap();
+    let leases = Vec::from_iter((0..5).map(|index| ledger.register_lease(&format!("e{index}"))));
+    for owner in 0..20 {
+        let key = PublicKey([100 + owner; 32]);
+        let permission = Permission::Write(String::new());
+        let changes = [PrincipalChange::AddKey(key), PrincipalChange::Grant(permission)];
+        let mut requests = vec![(ADMINISTRATOR, create_administer(&format!("o{owner}"), &changes))];
+        for (position, index) in [0; 12].into_iter().chain(1..leases.len()).enumerate() {
+            let name = format!("{owner}/{position}");
+            let placement = Placement { executor: Some(format!("e{index}")), ..Default::default() };
+            let request = create_delegate(&name, &[&name]);
+            requests
+                .push((key, Body::Delegate(Delegate { placement, has_standby: true, ..request })));
+        }
+        requests.extend(leases.iter().map(|&id| (EXECUTOR, ledger.create_commit(id, Vec::new()))));
+        let results = ledger.submit_all(requests);
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+    }
+    let groups = ledger.state.iterate_groups().filter(|group| group.primary == leases[0]);
+    let mut promotions = Vec::new();
+    for (group, &standby) in Vec::from_iter(groups).into_iter().zip(&leases[1..]) {
+        let create_change = |lease, epoch, action| {
+            let changes = vec![GroupChange { group: group.id, epoch: GroupEpoch(epoch), action }];
+            Body::Reconfigure { lease, changes }
+        };
+        ledger.submit(EXECUTOR, create_change(leases[0], 0, GroupAction::Attach(standby))).unwrap();
+        promotions.push((EXECUTOR, create_change(standby, 1, GroupAction::Promote)));
+    }
+    ledger.advance_blocks(3 * RENEWAL_BLOCKS);
+    assert_eq!(ledger.submit_all(promotions), [const { Ok(Effect::Done) }; 4]);
+    ledger.submit(OWNER, create_put("direct", "1"))
+}
+
+#[test]
+fn failover_refuses_no_growth_far_below_a_limit() {
+    assert_matches!(write_after_failover(BlockVersion::Six), Err(Error::Overloaded { .. }));
+    write_after_failover(BlockVersion::Seven).unwrap();
 }
