@@ -74,6 +74,8 @@ define_rules! {
     settles_prefix_keys: Four,
     limits_prefix_keys: Four,
     offers_recoveries: Six,
+    recovers_forbidden_credits: Seven,
+    keeps_expired_primaries: Seven,
 
     // Revokes
     refuses_failed_single_requests: Five,

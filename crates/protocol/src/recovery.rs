@@ -2,7 +2,7 @@
 //!
 //! 1. A lease's expiry, or the deadline of an executor's own revoke, unlocks the records, and leaves
 //!    the delegation [`Recoverable`](crate::Continuation::Recoverable) by its *holder*: the process
-//!    that was its last primary on the ledger.
+//!    that was its last primary on the ledger, or the last that can have served.
 //! 2. The feed of the holder's live lease announces a [`RecoveryOffer`].
 //! 3. The holder sends one final checkpoint under the offered number, or declines.
 //! 4. That checkpoint starts and ends the successor, unless anything has closed the recovery.
@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::STANDBY_RECOVERY_TIMEOUT;
-use crate::{DelegationNumber, GrantNotice, GroupEpoch, GroupId, Terms};
+use crate::limits::{RENEWAL_BLOCKS, STANDBY_RECOVERY_TIMEOUT};
+use crate::{DelegationNumber, GrantNotice, GroupEpoch, GroupId, Height, Terms};
 
 /// Identifies the primary that served a delegation. It is `None` without a group.
 pub type PrimaryTerm = Option<(GroupId, GroupEpoch)>;
@@ -25,6 +25,16 @@ pub struct RecoveryOffer {
     /// Has the reserved number, under which the executor reads the base of its checkpoint as it
     /// reads a grant. It counts toward the lease's intake limit.
     pub notice: GrantNotice,
+}
+
+/// Whether a standby that the block at `height` promotes, and whose lease has `expiry_height`, has
+/// probably failed with its primary. Such an executor serves nothing until a later commit of its lease
+/// is included. Until then the old primary has every transaction too, and may recover them.
+///
+/// Leases that fail together expire up to `RENEWAL_BLOCKS` apart, and a standby that outlives its
+/// primary by more than as many again requests its promotion.
+pub fn is_promotion_provisional(height: Height, expiry_height: Height) -> bool {
+    expiry_height <= height + 2 * RENEWAL_BLOCKS
 }
 
 impl Terms {

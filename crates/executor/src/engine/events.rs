@@ -381,6 +381,9 @@ impl Engine {
             }
             LeaseEvent::GroupChanged(info) => self.change_group(info, now),
             LeaseEvent::Promoted { group, members } => {
+                if group.standby.is_none() && !members.is_empty() {
+                    self.lease.handle_promotion(height, now);
+                }
                 self.take_over_group(height, group, members, now)
             }
             LeaseEvent::GroupMoveRequested { group, target } => {

@@ -1,5 +1,7 @@
 //! An executor keeps the state of a reverted delegation, and commits it under the offered number.
 
+use std::time::Duration;
+
 use leasehold_protocol::wire::Open;
 use leasehold_protocol::*;
 
@@ -150,7 +152,7 @@ fn commits_a_checkpoint_that_missed_the_deadline_of_its_own_revoke() {
 }
 
 /// Partitions both executors until the delegation reverts. The lease of `first` expires first, so
-/// the other one is the holder.
+/// the other one is a holder. A primary that expires first is one too.
 fn revert_pair(first: usize) -> (Cluster, Assignment) {
     let (mut cluster, assignment, mut writer) = start_match(2);
     let first_lease = cluster.executors[first].get_lease().unwrap();
@@ -193,13 +195,12 @@ fn last_primary_on_the_ledger_recovers_although_it_has_only_a_replica() {
     ];
     for (first, holder_name, is_feed_lost) in cases {
         let (mut cluster, assignment) = revert_pair(first);
-        for executor in &mut cluster.executors {
-            // Without the old lease's feed, the standby never learns of its promotion.
-            if is_feed_lost {
-                executor.min_feed_height = executor.state.get_height();
-            }
-            executor.is_partitioned = false;
+        let executor = &mut cluster.executors[1 - first];
+        // Without the old lease's feed, the standby never learns of its promotion.
+        if is_feed_lost {
+            executor.min_feed_height = executor.state.get_height();
         }
+        executor.is_partitioned = false;
         cluster.run_blocks(20);
         assert_eq!(get_recovery(&cluster.executors[0], assignment).executor, holder_name);
         assert_eq!(cluster.read_value().unwrap(), b"applied");
@@ -207,14 +208,51 @@ fn last_primary_on_the_ledger_recovers_although_it_has_only_a_replica() {
 }
 
 #[test]
-fn declines_an_offer_for_another_term() {
+fn old_primary_recovers_if_its_promoted_standby_stays_away() {
     let (mut cluster, assignment) = revert_pair(PRIMARY);
-    cluster.executors[STANDBY].alter_event = Some(|event| {
+    cluster.executors[PRIMARY].is_partitioned = false;
+    cluster.run_blocks(20);
+    assert_eq!(get_recovery(&cluster.executors[0], assignment).executor, "executor-1");
+    assert_eq!(cluster.read_value().unwrap(), b"applied");
+}
+
+/// The old primary may recover until that commit, and lacks whatever the standby would apply.
+#[test]
+fn overdue_standby_serves_nothing_between_its_promotion_and_its_next_commit() {
+    let (mut cluster, assignment, _) = start_match(2);
+    let primary_lease = cluster.get_group(assignment).primary;
+    cluster.executors[PRIMARY].is_partitioned = true;
+    // No request for a promotion arrives, and the standby's renewals end a little later.
+    cluster.executors[STANDBY].drops_relays = true;
+    cluster.run_blocks(4);
+    cluster.executors[STANDBY].holds_commits = true;
+    while cluster.get_group(assignment).primary == primary_lease {
+        cluster.run_blocks(1);
+    }
+    let is_suspended = |cluster: &Cluster| {
+        let Fixture { engine, now, .. } = &cluster.executors[STANDBY];
+        engine.get_status(*now).lease_margin.is_zero()
+    };
+    cluster.advance_time(Duration::from_millis(10));
+    assert!(is_suspended(&cluster));
+    let standby_lease = cluster.get_group(assignment).primary;
+    let Some((_, renewal)) = cluster.executors[STANDBY].sent_commits.last().cloned() else {
+        panic!("lease {standby_lease} has sent no renewal")
+    };
+    cluster.seal_block(Some(&renewal)).unwrap().unwrap();
+    cluster.advance_time(Duration::from_millis(10));
+    assert!(!is_suspended(&cluster));
+}
+
+#[test]
+fn declines_an_offer_for_another_term() {
+    let (mut cluster, assignment) = revert_pair(STANDBY);
+    cluster.executors[PRIMARY].alter_event = Some(|event| {
         if let LeaseEvent::RecoveryOffered(offer) = event {
             offer.term = offer.term.map(|(group, term)| (group, GroupEpoch(term.0 + 1)));
         }
     });
-    cluster.executors[STANDBY].is_partitioned = false;
+    cluster.executors[PRIMARY].is_partitioned = false;
     cluster.run_blocks(20);
     assert_eq!(get_continuation(&cluster.executors[0], assignment), Continuation::Resumable);
     assert_eq!(cluster.read_value(), None);
@@ -271,25 +309,25 @@ fn drain_registers_as_draining_and_recovers_a_delegation_or_a_replica() {
 
 #[test]
 fn drain_ends_after_the_ledger_has_included_its_decline() {
-    let (mut cluster, assignment) = revert_pair(PRIMARY);
-    cluster.executors[STANDBY].alter_event = Some(|event| {
+    let (mut cluster, assignment) = revert_pair(STANDBY);
+    cluster.executors[PRIMARY].alter_event = Some(|event| {
         if let LeaseEvent::RecoveryOffered(offer) = event {
             offer.term = None;
         }
     });
-    cluster.executors[STANDBY].engine.start_drain();
-    cluster.executors[STANDBY].is_partitioned = false;
-    run_until_drained(&mut cluster, STANDBY);
+    cluster.executors[PRIMARY].engine.start_drain();
+    cluster.executors[PRIMARY].is_partitioned = false;
+    run_until_drained(&mut cluster, PRIMARY);
     assert_eq!(get_continuation(&cluster.executors[0], assignment), Continuation::Resumable);
 }
 
 #[test]
 fn drain_ends_if_no_offer_arrives() {
-    let (mut cluster, _) = revert_pair(PRIMARY);
-    cluster.executors[PRIMARY].engine.start_drain();
-    cluster.executors[PRIMARY].is_partitioned = false;
-    run_until_drained(&mut cluster, PRIMARY);
-    assert_eq!(count_retained(&cluster.executors[PRIMARY]), 0);
+    let (mut cluster, _) = revert_pair(STANDBY);
+    cluster.executors[STANDBY].engine.start_drain();
+    cluster.executors[STANDBY].is_partitioned = false;
+    run_until_drained(&mut cluster, STANDBY);
+    assert_eq!(count_retained(&cluster.executors[STANDBY]), 0);
 }
 
 #[test]

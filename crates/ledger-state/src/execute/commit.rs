@@ -54,6 +54,8 @@ impl PendingBlock {
         }
 
         self.has_new_drain |= is_draining && !info.is_draining;
+        // This commit's event ends the self-fence that follows a provisional promotion.
+        self.state.maps.recoveries.remove_promotions(|promoted, _| promoted == lease);
         accepted.retain(|(checkpoint, prepared)| {
             let Some(number) = prepared.reverted_number else { return true };
             let result = self.start_recovered(number, checkpoint, prepared);

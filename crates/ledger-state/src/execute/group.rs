@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use leasehold_protocol::{
     Effect, Error, GroupAction, GroupChange, GroupEpoch, GroupId, GroupInfo, Height, LeaseEvent,
-    LeaseId, PromotedMember,
+    LeaseId, PromotedMember, is_promotion_provisional,
 };
 
 use super::PendingBlock;
@@ -23,6 +23,14 @@ const MIN_GROUP_MEMBERS: u32 = 64;
 /// Rebalancing transfers whole groups, so a further one is also opened per this much load.
 /// They are opened in pairs, which two standbys share evenly.
 const GROUP_LOAD: Load = 10 * PERCENT;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Promotion {
+    Failover,
+    /// See [`is_promotion_provisional`].
+    Provisional,
+    Switch,
+}
 
 impl PendingBlock {
     /// Fails only if every change does, so that repeating a change uses no budget.
@@ -55,13 +63,13 @@ impl PendingBlock {
             }
             GroupAction::Detach if is_primary => self.set_standby(group, None),
             GroupAction::Promote if group.standby == Some(lease) => {
-                self.promote_standby(group, false)
+                self.promote_standby(group, Promotion::Failover)
             }
             GroupAction::Switch if group.standby == Some(lease) => {
                 if self.state.get_rules().checks_switch_capacity {
                     self.check_switch(&group, lease)?;
                 }
-                self.promote_standby(group, true)
+                self.promote_standby(group, Promotion::Switch)
             }
             _ => {
                 let message = format!("lease {lease} cannot apply {action:?} to {group:?}");
@@ -130,17 +138,28 @@ impl PendingBlock {
         self.end_surplus_groups(&group);
     }
 
-    /// Takes an expiring lease out of the groups that can continue without it.
-    pub(super) fn fail_over_groups(&mut self, lease: LeaseId) {
+    /// Takes an expiring lease out of the groups that can continue without it. `is_final` says that its
+    /// process is dead.
+    pub(super) fn fail_over_groups(&mut self, lease: LeaseId, is_final: bool) {
         for group in self.state.maps.groups.list_lease_groups(lease) {
             match group.standby {
                 // An earlier promotion has made it surplus.
                 _ if self.state.find_group(group.id).is_none() => {}
                 Some(standby) if standby == lease => self.set_standby(group, None),
-                Some(_) => self.promote_standby(group, false),
+                Some(standby) if !is_final && self.is_provisional(&group, standby) => {
+                    self.promote_standby(group, Promotion::Provisional)
+                }
+                Some(_) => self.promote_standby(group, Promotion::Failover),
                 None => {}
             }
         }
+    }
+
+    fn is_provisional(&self, group: &GroupInfo, standby: LeaseId) -> bool {
+        let lease = self.state.find_lease(standby).expect("a standby's lease is live");
+        self.state.get_rules().keeps_expired_primaries
+            && group.member_count > 0
+            && is_promotion_provisional(self.get_height(), lease.info.expiry_height)
     }
 
     /// Ends the remaining groups of a lease whose delegations have all ended.
@@ -206,13 +225,20 @@ impl PendingBlock {
     /// Moves every member to the standby's lease. Each keeps its number and its revocation, whose
     /// deadline is safe because the new primary learns of it before it serves. In a switch, the old
     /// primary becomes the standby.
-    fn promote_standby(&mut self, old: GroupInfo, is_switch: bool) {
+    fn promote_standby(&mut self, old: GroupInfo, promotion: Promotion) {
+        let is_switch = promotion == Promotion::Switch;
         let primary = old.standby.expect("the caller found a standby");
         let epoch = GroupEpoch(old.epoch.0 + 1);
         let standby = is_switch.then_some(old.primary);
         let group = GroupInfo { epoch, term: epoch, primary, standby, ..old };
         self.state.maps.groups.store_group(&group);
-        self.log.push_event(old.primary, LeaseEvent::GroupChanged(group));
+        if promotion == Promotion::Provisional {
+            // The old primary learns only of its expiry, and so keeps its states for an offer.
+            let recoveries = &mut self.state.maps.recoveries;
+            recoveries.insert_promotion(&group, recoveries.find_holder(old.primary), old.term);
+        } else {
+            self.log.push_event(old.primary, LeaseEvent::GroupChanged(group));
+        }
 
         let new_lease = self.state.find_lease(primary).expect("a standby's lease is live");
         let executor: Arc<str> = new_lease.info.executor.as_str().into();

@@ -168,7 +168,7 @@ impl PendingBlock {
 
     /// `is_final` says that the lease's process can recover nothing.
     pub(super) fn end_lease(&mut self, id: LeaseId, is_final: bool) {
-        self.fail_over_groups(id);
+        self.fail_over_groups(id, is_final);
         let lease = self.state.leases.remove_row(id.0).expect("the caller found the lease");
         self.state.maps.models.remove_lease(id);
         if let Some(ranking) = &mut self.ranking {
@@ -190,6 +190,7 @@ impl PendingBlock {
             self.reserve_delegation(number, &lease.info);
         }
         self.end_groups(id);
+        self.state.maps.recoveries.remove_promotions(|promoted, _| promoted == id);
         self.log.push_event(id, LeaseEvent::LeaseExpired);
     }
 

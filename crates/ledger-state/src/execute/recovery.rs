@@ -16,7 +16,7 @@ use super::checkpoint::PreparedCheckpoint;
 use super::revocation::RevokeAuthor;
 use crate::delegation::Delegation;
 use crate::logged_changes::ChangedRecords;
-use crate::tables::recoveries::{Recovery, RecoveryPhase};
+use crate::tables::recoveries::{HolderTerm, Recovery, RecoveryPhase};
 use crate::{Lease, State};
 
 /// The recoveries that one block offers or times out, which take a few microseconds each. It exceeds
@@ -39,8 +39,13 @@ impl State {
 
     /// Whether the delegation is recoverable by a live lease, which has its offer or is about to.
     pub(super) fn has_live_holder(&self, number: DelegationNumber) -> bool {
+        self.iterate_holders(number).any(|holder| self.find_holder_lease(holder).is_some())
+    }
+
+    /// Yields the first lease of each process that may recover the delegation.
+    pub fn iterate_holders(&self, number: DelegationNumber) -> impl Iterator<Item = LeaseId> {
         let recovery = self.maps.recoveries.find_recovery(number);
-        recovery.is_some_and(|recovery| self.find_holder_lease(recovery.holder).is_some())
+        recovery.into_iter().flat_map(|it| it.iterate_holders()).map(|(holder, _)| holder)
     }
 }
 
@@ -62,33 +67,66 @@ impl PendingBlock {
             self.end_lease(lease, true);
         }
         for (_, number) in Vec::from_iter(self.state.maps.recoveries.iterate_waiting(holder)) {
-            self.close_recovery(number);
+            self.remove_holder(number, holder);
         }
+        self.state.maps.recoveries.remove_promotions(|_, previous| previous == holder);
     }
 
     /// Voids the offers to `lease`, which has ended. Returns its holder, unless the end `is_final`.
     pub(super) fn withdraw_offers(&mut self, lease: &Lease, is_final: bool) -> Option<LeaseId> {
         let (id, recoveries) = (lease.info.id, &mut self.state.maps.recoveries);
-        let holder = Some(recoveries.find_holder(id)).filter(|_| !is_final);
+        let holder = recoveries.find_holder(id);
         for number in Vec::from_iter(recoveries.iterate_offered(id)) {
-            match holder.and_then(|holder| self.compute_timeout_height(number, holder)) {
-                Some(timeout_height) => {
-                    let phase = RecoveryPhase::Waiting { timeout_height };
-                    self.state.maps.recoveries.set_phase(number, phase);
-                }
-                None => self.close_recovery(number),
-            }
+            self.retain_holders(number, |other| other != holder || !is_final);
         }
-        holder.filter(|_| self.state.get_rules().offers_recoveries).inspect(|&holder| {
-            self.state.maps.recoveries.insert_lease(holder, id, lease.principal);
+        (!is_final && self.state.get_rules().offers_recoveries).then_some(holder).inspect(
+            |&holder| {
+                self.state.maps.recoveries.insert_lease(holder, id, lease.principal);
+            },
+        )
+    }
+
+    /// Returns a recovery that waits for one or two `holders`. Without a `timeout_height`, it starts
+    /// the delegation's timeout, and returns `None` if that is 0 and no holder is live.
+    fn create_recovery(
+        &self,
+        number: DelegationNumber,
+        mut holders: impl Iterator<Item = HolderTerm>,
+        deadline: Height,
+        timeout_height: Option<Height>,
+    ) -> Option<Recovery> {
+        let timeout = self.state.find_delegation(number)?.terms.get_recovery_timeout();
+        let ((holder, term), alternate) = (holders.next()?, holders.next());
+        let timeout_height_or_default =
+            timeout_height.unwrap_or(self.get_height() + count_blocks(timeout));
+        let phase = RecoveryPhase::Waiting { timeout_height: timeout_height_or_default };
+        let is_live = |(holder, _)| self.state.find_holder_lease(holder).is_some();
+        Some(Recovery { holder, term, deadline, phase, alternate }).filter(|recovery| {
+            timeout_height.is_some()
+                || !timeout.is_zero()
+                || recovery.iterate_holders().any(is_live)
         })
     }
 
-    /// Returns `None` if the delegation neither waits for its holder nor has a live one.
-    fn compute_timeout_height(&self, number: DelegationNumber, holder: LeaseId) -> Option<Height> {
-        let timeout = self.state.find_delegation(number)?.terms.get_recovery_timeout();
-        (!timeout.is_zero() || self.state.find_holder_lease(holder).is_some())
-            .then(|| self.get_height() + count_blocks(timeout))
+    /// Voids the recovery's offer. It waits for the holders that `is_retained` accepts, or closes.
+    fn retain_holders(&mut self, number: DelegationNumber, is_retained: impl Fn(LeaseId) -> bool) {
+        let Some(old) = self.state.maps.recoveries.find_recovery(number) else { return };
+        let timeout_height = match old.phase {
+            RecoveryPhase::Waiting { timeout_height } => Some(timeout_height),
+            RecoveryPhase::Offered(_) => None,
+        };
+        let holders = old.iterate_holders().filter(|&(holder, _)| is_retained(holder));
+        match self.create_recovery(number, holders, old.deadline, timeout_height) {
+            Some(recovery) => {
+                self.cancel_recovery(number);
+                self.state.maps.recoveries.insert_recovery(number, &recovery);
+            }
+            None => self.close_recovery(number),
+        }
+    }
+
+    fn remove_holder(&mut self, number: DelegationNumber, holder: LeaseId) {
+        self.retain_holders(number, |other| other != holder);
     }
 
     /// Returns the continuation of an active delegation that is about to revert.
@@ -102,19 +140,16 @@ impl PendingBlock {
             .state
             .find_revoke(number)
             .is_some_and(|revoke| revoke.author == RevokeAuthor::Principal);
-        let Some(holder) = holder.filter(|_| self.state.get_rules().offers_recoveries && !is_final)
-        else {
+        if is_final || !self.state.get_rules().offers_recoveries {
             return Continuation::Resumable;
-        };
-        let Some(timeout_height) = self.compute_timeout_height(number, holder) else {
-            return Continuation::Resumable;
-        };
+        }
         let group = row.membership.and_then(|membership| self.state.find_group(membership.group));
-        let recovery = Recovery {
-            holder,
-            term: group.map(|group| (group.id, group.term)),
-            deadline: self.get_height() + count_blocks(MAX_RECOVERY_TIMEOUT),
-            phase: RecoveryPhase::Waiting { timeout_height },
+        let term = group.map(|group| (group.id, group.term));
+        let previous = group.and_then(|it| self.state.maps.recoveries.find_previous_primary(&it));
+        let holders = holder.map(|holder| (holder, term)).into_iter().chain(previous);
+        let deadline = self.get_height() + count_blocks(MAX_RECOVERY_TIMEOUT);
+        let Some(recovery) = self.create_recovery(number, holders, deadline, None) else {
+            return Continuation::Resumable;
         };
         self.state.maps.recoveries.insert_recovery(number, &recovery);
         Continuation::Recoverable
@@ -165,7 +200,8 @@ impl PendingBlock {
         if offers.is_empty() {
             return Err(Error::NotFound(format!("a recovery that is offered to lease {lease}")));
         }
-        offers.into_iter().for_each(|(number, _)| self.close_recovery(number));
+        let holder = self.state.maps.recoveries.find_holder(lease);
+        offers.into_iter().for_each(|(number, _)| self.remove_holder(number, holder));
         Ok(Effect::Done)
     }
 
@@ -184,21 +220,20 @@ impl PendingBlock {
                 .map(|(_, number)| number);
             let numbers = Vec::from_iter(due);
             match lease {
-                Some(lease) => self.offer_recoveries(lease, &numbers),
-                None => numbers.into_iter().for_each(|number| self.close_recovery(number)),
+                Some(lease) => self.offer_recoveries(holder, lease, &numbers),
+                None => numbers.into_iter().for_each(|number| self.remove_holder(number, holder)),
             }
         }
         let State { leases, maps, .. } = &mut self.state;
         maps.recoveries.remove_unused_leases(|lease| leases.get_row(lease.0).is_some());
     }
 
-    fn offer_recoveries(&mut self, lease: LeaseId, numbers: &[DelegationNumber]) {
+    fn offer_recoveries(&mut self, holder: LeaseId, lease: LeaseId, numbers: &[DelegationNumber]) {
         let mut granted_bytes = 0;
         for &reverted_number in numbers {
             let row = self.get_row(reverted_number);
             let offer = self.create_assignment(lease, Some(row.assignment.origin));
-            let phase = RecoveryPhase::Offered(offer);
-            let term = self.state.maps.recoveries.set_phase(reverted_number, phase).term;
+            let term = self.state.maps.recoveries.set_offer(reverted_number, holder, offer);
             // The holder applies no further addition.
             let (number, additions) = (offer.number, AdditionNotice::default());
             let notice = GrantNotice { number, group: None, additions, ..row.to_notice() };
@@ -253,8 +288,10 @@ impl PendingBlock {
     /// `row` is the result of `checkpoint`. An error names no key, which could be private.
     fn check_recovery(&self, row: &Delegation, checkpoint: &Checkpoint) -> Result<(), Error> {
         let (number, owner) = (row.get_number(), self.state.get_principal(row.lineage.owner));
-        let may_pay =
-            iterate_credits(checkpoint.get_credits()).all(|credit| owner.may_write(credit.target));
+        // `pay_final_credits` returns a forbidden credit to its source.
+        let may_pay = self.state.get_rules().recovers_forbidden_credits
+            || iterate_credits(checkpoint.get_credits())
+                .all(|credit| owner.may_write(credit.target));
         if !may_pay || !row.is_permitted_for(owner) {
             let message = format!("the owner of delegation {number} may no longer write its keys");
             return Err(Error::Unauthorized(message));

@@ -23,7 +23,7 @@ use self::temporary::hides_ended_recording;
 use crate::State;
 use crate::delegation::Delegation;
 use crate::prefixes::encode_prefix;
-use crate::records::{RecordReader, RecordView, collect_records};
+use crate::records::{RecordView, collect_records};
 use crate::store::{ByteMap, define_map_set};
 use crate::tables::tasks::Task;
 

@@ -140,6 +140,8 @@ fn a_reduced_allowance_is_reserved_until_its_executor_confirms_it() {
 fn write_after_failover(version: BlockVersion) -> Result<Effect, Error> {
     let mut ledger = Ledger::with_version(version);
     ledger.submit(ADMINISTRATOR, Body::SetQuota(QuotaChange::Chain(128 << 20))).unwrap();
+    // The fixture checks the watches of small ledgers, and knows only its own owners.
+    ledger.submit_all((0..65).map(|index| (OWNER, create_put(&index.to_string(), ""))).collect());
     let leases = Vec::from_iter((0..5).map(|index| ledger.register_lease(&format!("e{index}"))));
     for owner in 0..20 {
         let key = PublicKey([100 + owner; 32]);

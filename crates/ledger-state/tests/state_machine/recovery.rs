@@ -369,3 +369,102 @@ fn block_hides_a_checkpoint_whose_recovery_has_closed() {
     let commit = game.ledger.create_commit(lease, vec![checkpoint]);
     assert!(game.ledger.get_effects().hides_transaction(&commit, Viewer::Anonymous));
 }
+
+#[test]
+fn recovered_credit_returns_to_its_source_after_the_withdrawal_of_its_target() {
+    for version in [BlockVersion::Six, BlockVersion::Seven] {
+        let mut ledger = Ledger::with_version(version);
+        ledger.register_lease("first");
+        ledger.submit(OWNER, create_deposit("a", 10)).unwrap();
+        let first = ledger.submit_delegate(create_request()).unwrap();
+        let ending = Ending::new_finish(b"", &encode_operations(&[create_credit(0, "prize", 10)]));
+        let pending = ledger.create_update(first.number, "\0\0\0\0\0\0\0\0", Some(ending));
+        ledger.expire_lease(first.lease);
+        let changes = [
+            PrincipalChange::Grant(Permission::Write("a".into())),
+            PrincipalChange::Withdraw(Permission::Write(String::new())),
+        ];
+        ledger.submit(ADMINISTRATOR, create_administer("owner", &changes)).unwrap();
+        let mut game = Match { ledger, first, pending };
+        let (lease, offers) = game.register_holder();
+        let is_recovered = game.commit_recovery(lease, &offers[0]).is_ok();
+        assert_eq!(is_recovered, version == BlockVersion::Seven);
+        assert_eq!(game.ledger.list_outcomes().len(), usize::from(is_recovered));
+        assert_eq!(["a", "prize"].map(|key| read_balance(&game.ledger, key)), [(10, 0), (0, 0)]);
+    }
+}
+
+/// Returns a match whose primary has expired, and its promoted standby, which is almost as overdue.
+fn promote_silent_standby(version: BlockVersion) -> (Match, LeaseId) {
+    let mut ledger = Ledger::with_version(version);
+    ledger.register_lease("first");
+    let first = ledger.submit_delegate(Delegate { has_standby: true, ..create_request() }).unwrap();
+    let standby = ledger.register_lease("second");
+    let GroupInfo { id: group, epoch, .. } = ledger.find_info(first.number).unwrap().group.unwrap();
+    let changes = vec![GroupChange { group, epoch, action: GroupAction::Attach(standby) }];
+    ledger.submit(EXECUTOR, Body::Reconfigure { lease: first.lease, changes }).unwrap();
+    let pending = ledger.create_update(first.number, "2", Some(Ending::Moved));
+    ledger.healthy_leases.clear();
+    ledger.expire_lease(first.lease);
+    assert_eq!(ledger.find_info(first.number).unwrap().assignment.lease, standby);
+    (Match { ledger, first, pending }, standby)
+}
+
+#[test]
+fn old_primary_recovers_unless_its_promoted_standby_has_committed() {
+    use BlockVersion::{Seven, Six};
+    // The version of the promotion counts, since an executor of version 6 serves without a commit.
+    for (version, commits, expected) in [(Six, false, 0), (Seven, true, 0), (Seven, false, 1)] {
+        let (mut game, standby) = promote_silent_standby(version);
+        game.ledger.state.set_active_version(7);
+        if commits {
+            game.ledger.submit(EXECUTOR, game.ledger.create_commit(standby, Vec::new())).unwrap();
+        }
+        add_stranger(&mut game.ledger);
+        let stranger = register_again(&mut game.ledger, STRANGER, game.first.lease);
+        game.ledger.expire_lease(standby);
+        assert_eq!(list_offers(&game.ledger, stranger), []);
+        let (lease, offers) = game.register_holder();
+        assert_eq!(offers.len(), expected, "{version:?}, {commits}");
+        for offer in offers {
+            assert_eq!(offer.term.unwrap().1, GroupEpoch(0));
+            game.commit_recovery(lease, &offer).unwrap();
+            assert_eq!(game.ledger.read_record("a").0.unwrap(), "2");
+        }
+    }
+}
+
+#[test]
+fn recovery_passes_to_the_other_holder_after_a_decline_or_a_restart() {
+    let (mut game, standby) = promote_silent_standby(BlockVersion::Seven);
+    game.ledger.expire_lease(standby);
+    let (lease, offers) = game.register_holder();
+    let second_lease = register_again(&mut game.ledger, EXECUTOR, standby);
+    assert_eq!(list_offers(&game.ledger, second_lease), []);
+    let decline = |lease, offer: &RecoveryOffer| Body::DeclineRecoveries {
+        lease,
+        numbers: vec![offer.notice.number],
+    };
+    game.ledger.submit(EXECUTOR, decline(lease, &offers[0])).unwrap();
+    let offers = list_offers(&game.ledger, second_lease);
+    assert_eq!(offers[0].term.unwrap().1, GroupEpoch(2));
+    game.ledger.submit(EXECUTOR, decline(second_lease, &offers[0])).unwrap();
+    assert_eq!(game.get_continuation(), Continuation::Resumable);
+
+    let (mut game, standby) = promote_silent_standby(BlockVersion::Seven);
+    let Body::Register(registration) = create_register("second", 9) else { unreachable!() };
+    let restart = Registration { predecessor: Some(standby), ..registration };
+    game.ledger.submit(EXECUTOR, Body::Register(restart)).unwrap();
+    let (lease, offers) = game.register_holder();
+    game.commit_recovery(lease, &offers[0]).unwrap();
+}
+
+#[test]
+fn recovery_with_two_holders_closes_at_its_timeout() {
+    let (mut game, standby) = promote_silent_standby(BlockVersion::Seven);
+    game.ledger.expire_lease(standby);
+    game.ledger.advance_blocks(TIMEOUT_BLOCKS - 1);
+    assert_eq!(game.get_continuation(), Continuation::Recoverable);
+    game.ledger.advance_blocks(1);
+    assert_eq!(game.get_continuation(), Continuation::Resumable);
+}

@@ -23,9 +23,9 @@ const MIN_STALL_BLOCKS: u64 = 36;
 const REGISTRATION_BLOCKS: u64 = 12;
 
 struct OpenRecovery {
-    /// The first lease of the process that may recover it.
-    holder: LeaseId,
-    /// The block of the revert, or the last in which the holder had a live lease.
+    /// The first leases of the processes that may recover it.
+    holders: Vec<LeaseId>,
+    /// The block of the revert, or the last in which a holder had a live lease.
     live_height: Height,
 }
 
@@ -119,10 +119,13 @@ impl Checker {
         let is_reverted =
             |info: &&DelegationInfo| info.end.as_ref().is_some_and(|end| end.is_reverted);
         for info in infos.iter().filter(is_reverted) {
-            let holder = self.recoveries.get_holder(info.assignment.lease);
-            self.recoveries
-                .open
-                .insert(info.assignment.number, OpenRecovery { holder, live_height: height });
+            let number = info.assignment.number;
+            let mut holders = vec![self.recoveries.get_holder(info.assignment.lease)];
+            // `check_recovered` checks that an earlier primary has everything that a client saw.
+            let listed = Vec::from_iter(self.get_state().iterate_holders(number));
+            holders
+                .extend(listed.iter().filter(|&holder| *holder != holders[0]).collect::<Vec<_>>());
+            self.recoveries.open.insert(number, OpenRecovery { holders, live_height: height });
         }
         let [previous_holders, live_holders] = [height - 1, height].map(|height| {
             let leases = self.get_state_at(height).iterate_leases();
@@ -130,17 +133,32 @@ impl Checker {
         });
         for (number, mut recovery) in std::mem::take(&mut self.recoveries.open) {
             let info = self.find_delegation(number).expect("a reverted delegation is retained");
-            let is_live = live_holders.contains(&recovery.holder);
-            if is_live || previous_holders.contains(&recovery.holder) {
+            let has_holder = |recovery: &OpenRecovery, live: &BTreeSet<LeaseId>| {
+                recovery.holders.iter().any(|holder| live.contains(holder))
+            };
+            if has_holder(&recovery, &live_holders) || has_holder(&recovery, &previous_holders) {
                 recovery.live_height = height;
             }
+            // The registration of a dead process can follow that of its successor.
+            let is_dead = |holder: &LeaseId| {
+                (self.recoveries.dead_holders.get(holder)).is_some_and(|&successor_lease| {
+                    info.assignment.lease < successor_lease || recovery.holders.len() > 1
+                })
+            };
+            let is_all_dead = recovery.holders.iter().all(is_dead);
+            let listed = Vec::from_iter(self.get_state().iterate_holders(number));
+            if recovery.holders.len() > 1 && listed.len() == 1 {
+                assert!(
+                    declined.contains(&number) || recovery.holders.iter().any(is_dead),
+                    "recovery: that of delegation {number} loses a holder without a cause"
+                );
+                recovery.holders.retain(|holder| listed.contains(holder));
+            }
+            let is_live = has_holder(&recovery, &live_holders);
             let timeout_blocks = count_blocks(info.terms.get_recovery_timeout());
             let is_timed_out = !is_live && height >= recovery.live_height + timeout_blocks;
             let is_revoked = self.recoveries.revoked.contains(&number);
-            // The registration of a dead process can follow that of its successor.
-            let is_dead = (self.recoveries.dead_holders.get(&recovery.holder))
-                .is_some_and(|&successor_lease| info.assignment.lease < successor_lease);
-            let is_final = is_revoked || is_dead;
+            let is_final = is_revoked || is_all_dead;
             let counter = match get_continuation(&info).expect("it has reverted") {
                 Continuation::Recoverable => {
                     assert!(
@@ -153,7 +171,10 @@ impl Checker {
                 }
                 &Continuation::Recovered(successor) => {
                     assert!(
-                        !is_final && self.recoveries.get_holder(successor.lease) == recovery.holder,
+                        !is_final
+                            && recovery
+                                .holders
+                                .contains(&self.recoveries.get_holder(successor.lease)),
                         "recovery: delegation {number} is recovered after a final end, or by another process"
                     );
                     self.check_recovered(&info, successor, transactions)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_RECOVERY_TIMEOUT, RENEWAL_BLOCKS};
 use leasehold_protocol::wire::RequestId;
-use leasehold_protocol::{Effect, Height, LeaseId, Receipt, Time};
+use leasehold_protocol::{Effect, Height, LeaseId, Receipt, Time, is_promotion_provisional};
 
 use super::loader::Loader;
 use super::registration::Registration;
@@ -49,6 +49,8 @@ struct Lease {
     /// `Time::MAX` unless a renewal is due.
     renew_at: Time,
     is_drain_committed: bool,
+    /// A provisional promotion holds `fence` in the past until the next included commit.
+    awaits_commit: bool,
     /// What `poll_suspension_change` last reported.
     was_suspended: bool,
 }
@@ -198,6 +200,7 @@ impl LeaseKeeper {
             postdated_height: Height::ZERO,
             renew_at: Time::MAX,
             is_drain_committed: false,
+            awaits_commit: false,
             was_suspended: false,
         });
         let renewal = Renewal { send_time, reference_height: receipt.height, is_draining: false };
@@ -214,11 +217,24 @@ impl LeaseKeeper {
         lease.renewal_time = lease.renewal_time.max(renewal.send_time);
         lease.expiry_height = lease.expiry_height.max(expiry_height);
         lease.is_drain_committed |= renewal.is_draining;
+        lease.awaits_commit = false;
+    }
+
+    /// Precedes a failover in the block at `height`. The known expiry is never after the ledger's, so
+    /// this covers every promotion that the ledger considers provisional.
+    pub fn handle_promotion(&mut self, height: Height, now: Time) {
+        if let Some(lease) = &mut self.lease
+            && is_promotion_provisional(height, lease.expiry_height)
+        {
+            (lease.fence, lease.awaits_commit) = (lease.fence.min(now), true);
+        }
     }
 
     /// Follows the events of each block.
     pub fn complete_block(&mut self) {
-        self.lease.iter_mut().for_each(|lease| lease.fence = lease.next_fence);
+        if let Some(lease) = self.lease.as_mut().filter(|lease| !lease.awaits_commit) {
+            lease.fence = lease.next_fence;
+        }
     }
 
     /// Returns `is_suspended`, if it has changed since the last call.
