@@ -11,12 +11,14 @@ use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode};
 use leasehold_store::{convert_write_error, recover_database, run_compaction_step};
 
 const MAX_OPEN_TABLES: usize = 200;
-/// Of a whole archive, with its two databases, segments, snapshots and readers.
-pub const MAX_OPEN_FILES: usize = 2 * MAX_OPEN_TABLES + 100;
+/// Of a whole archive, with its two databases, a replaced one, segments, snapshots and readers.
+pub const MAX_OPEN_FILES: usize = 3 * MAX_OPEN_TABLES + 100;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
 /// More unwritten memtables, or more uncompacted runs, delay the next batch.
 const MAX_SEALED_MEMTABLES: usize = 2;
 const MAX_RUNS: usize = 16;
+/// fjall's default, which it has stored with each keyspace.
+const MAX_MEMTABLE_BYTES: u64 = 64 * 1024 * 1024;
 
 #[derive(Clone, Copy)]
 pub struct Layout {
@@ -100,6 +102,11 @@ impl Database {
         &self,
         entries: impl IntoIterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
     ) -> io::Result<()> {
+        // Each batch for a full memtable asks the worker to seal it. The worker also sends to that
+        // queue, and so blocks forever once it is full.
+        if self.keyspace.tree.active_memtable().size() > MAX_MEMTABLE_BYTES {
+            self.keyspace.rotate_memtable().map_err(convert_write_error)?;
+        }
         self.wait_for_compaction()?;
         let mut batch = self.database.batch();
         for (key, value) in entries {
@@ -139,5 +146,24 @@ impl Drop for Database {
             drop(stop_sender);
             drop(thread.join());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The worker never runs here, as if a long flush occupied it.
+    #[test]
+    fn a_full_memtable_takes_no_further_batch() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_options = KeyspaceCreateOptions::default;
+        let layout = Layout { keyspace_name: "test", cache_bytes: 0, create_options };
+        let builder = fjall::Database::builder(directory.path()).worker_threads_unchecked(0);
+        let database = Database::new(builder.open().unwrap(), layout).unwrap();
+        for length in [MAX_MEMTABLE_BYTES as usize, 1] {
+            database.write_batch([(b"key".to_vec(), Some(vec![0; length]))]).unwrap();
+        }
+        assert!(database.keyspace.tree.active_memtable().size() < 1000);
     }
 }
