@@ -1,6 +1,7 @@
 //! Connections to the archives, which take the engine's recordings.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_config::{ExecutorConfig, ReplicaAddress};
@@ -10,7 +11,7 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{ChainId, SigningKey, Time};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::{Event, EventSender};
 use crate::engine::Engine;
@@ -23,14 +24,19 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(250);
 const PAYLOADS_PER_STEP: usize = 4;
 
 pub(super) enum ArchiveEvent {
+    /// The archive has the next index.
+    Added,
     /// The engine's window bounds this queue.
     Connected(mpsc::UnboundedSender<Vec<u8>>),
     Acknowledged(UploadAcknowledgement),
     Disconnected,
 }
 
-/// The queue of each archive's connection.
-pub(super) struct ArchiveLinks(Vec<Option<mpsc::UnboundedSender<Vec<u8>>>>);
+pub(super) struct ArchiveLinks {
+    /// That of each archive's connection.
+    queues: Vec<Option<mpsc::UnboundedSender<Vec<u8>>>>,
+    pub context: Arc<LinkContext>,
+}
 
 impl ArchiveLinks {
     pub fn start(
@@ -39,13 +45,14 @@ impl ArchiveLinks {
         runtime: &Handle,
         sender: &EventSender,
     ) -> io::Result<Self> {
+        let (chain_id, key) = (config.chain_id, config.load_key()?);
+        let (connector, sender) = (connector.clone(), sender.clone());
+        let context =
+            Arc::new(LinkContext { chain_id, key, connector, sender, outage: Notify::new() });
         for (archive_index, archive) in config.archives.iter().cloned().enumerate() {
-            let (chain_id, key) = (config.chain_id, config.load_key()?);
-            let (connector, sender) = (connector.clone(), sender.clone());
-            let task = LinkTask { archive_index, archive, chain_id, key, connector, sender };
-            runtime.spawn(task.run_link());
+            runtime.spawn(context.clone().run_link(archive_index, archive));
         }
-        Ok(Self(vec![None; config.archives.len()]))
+        Ok(Self { queues: vec![None; config.archives.len()], context })
     }
 
     pub fn handle_event(
@@ -55,21 +62,28 @@ impl ArchiveLinks {
         engine: &mut Engine,
         now: Time,
     ) {
-        self.0[index] = match event {
+        self.queues[index] = match event {
+            ArchiveEvent::Added => {
+                self.queues.push(None);
+                return engine.add_archive();
+            }
             ArchiveEvent::Acknowledged(acknowledgement) => {
                 return engine.handle_archive_acknowledgement(index, acknowledgement, now);
             }
             ArchiveEvent::Connected(queue) => Some(queue),
             ArchiveEvent::Disconnected => None,
         };
-        engine.set_archive_connected(index, self.0[index].is_some());
+        engine.set_archive_connected(index, self.queues[index].is_some());
     }
 
     /// Precedes the ledger's actions, so that the links' thread writes each chunk before the commit
     /// of its entries.
     pub fn send_recordings(&self, engine: &mut Engine, now: Time) {
         engine.collect_recordings(now);
-        for (index, queue) in self.0.iter().enumerate() {
+        if engine.has_unarchived_chunks() && self.queues.iter().all(Option::is_none) {
+            self.context.outage.notify_one();
+        }
+        for (index, queue) in self.queues.iter().enumerate() {
             let Some(queue) = queue else { continue };
             let payloads = std::iter::from_fn(|| engine.take_archive_payload(index, now));
             // A failure is followed by `Disconnected`.
@@ -78,26 +92,38 @@ impl ArchiveLinks {
     }
 }
 
-struct LinkTask {
-    archive_index: usize,
-    archive: ReplicaAddress,
-    chain_id: ChainId,
+pub(super) struct LinkContext {
+    pub chain_id: ChainId,
     key: SigningKey,
-    connector: Connector,
+    pub connector: Connector,
     sender: EventSender,
+    /// Is notified while chunks wait and no archive is connected.
+    pub outage: Notify,
 }
 
-impl LinkTask {
+pub(super) async fn read_response(connection: &mut ClientConnection) -> io::Result<LedgerResponse> {
+    let payload = connection.reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+    match decode_value(&payload).map_err(io::Error::other)? {
+        LedgerResponse::Disconnect(error) => Err(io::Error::other(error)),
+        response => Ok(response),
+    }
+}
+
+impl LinkContext {
     /// Ends with the event loop.
-    async fn run_link(self) -> io::Result<()> {
-        let (address, mut is_reported) = (&self.archive.address, false);
+    pub async fn run_link(
+        self: Arc<Self>,
+        index: usize,
+        archive: ReplicaAddress,
+    ) -> io::Result<()> {
+        let (address, mut is_reported) = (&archive.address, false);
         loop {
-            let opening = tokio::time::timeout(CONNECT_TIMEOUT, self.open_upload()).await;
+            let opening = tokio::time::timeout(CONNECT_TIMEOUT, self.open_upload(&archive)).await;
             match opening.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(connection) => {
-                    let result = self.exchange_messages(connection).await;
+                    let result = self.exchange_messages(index, connection).await;
                     tracing::info!(address, ?result, "the link to an archive has closed");
-                    self.send_event(ArchiveEvent::Disconnected).await?;
+                    self.send_event(index, ArchiveEvent::Disconnected).await?;
                     is_reported = false;
                 }
                 Err(error) if !is_reported && error.kind() != io::ErrorKind::ConnectionRefused => {
@@ -110,9 +136,19 @@ impl LinkTask {
         }
     }
 
-    async fn open_upload(&self) -> io::Result<ClientConnection> {
-        let identity = NodeIdentity::Ledger(self.archive.index);
-        let stream = self.connector.connect_to_node(&self.archive.address, identity).await?;
+    async fn open_upload(&self, archive: &ReplicaAddress) -> io::Result<ClientConnection> {
+        match self.request_upload(&archive.address, NodeIdentity::Ledger(archive.index)).await? {
+            (connection, LedgerResponse::Received { .. }) => Ok(connection),
+            (_, response) => Err(io::Error::other(format!("unexpected response {response:?}"))),
+        }
+    }
+
+    pub async fn request_upload(
+        &self,
+        address: &str,
+        identity: NodeIdentity,
+    ) -> io::Result<(ClientConnection, LedgerResponse)> {
+        let stream = self.connector.connect_to_node(address, identity).await?;
         let mut connection = ClientConnection::open(stream, self.chain_id).await?;
         let request = LedgerRequest::sign_operation(
             &self.key,
@@ -120,19 +156,18 @@ impl LinkTask {
             NodeOperation::UploadRecordings,
         );
         write_frame(&mut connection.writer, &encode_value(&request)).await?;
-        let payload = connection.reader.read_frame().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        match decode_value(&payload).map_err(io::Error::other)? {
-            LedgerResponse::Received { .. } => Ok(connection),
-            LedgerResponse::Disconnect(error) => Err(io::Error::other(error)),
-            response => Err(io::Error::other(format!("unexpected response {response:?}"))),
-        }
+        read_response(&mut connection).await.map(|response| (connection, response))
     }
 
-    async fn exchange_messages(&self, connection: ClientConnection) -> io::Result<()> {
+    async fn exchange_messages(
+        &self,
+        index: usize,
+        connection: ClientConnection,
+    ) -> io::Result<()> {
         let ClientConnection { mut reader, mut writer, .. } = connection;
         reader.set_idle_timeout(IDLE_TIMEOUT);
         let (queue, mut payloads) = mpsc::unbounded_channel();
-        self.send_event(ArchiveEvent::Connected(queue)).await?;
+        self.send_event(index, ArchiveEvent::Connected(queue)).await?;
         let write_payloads = async {
             while let Some(payload) = payloads.recv().await {
                 write_frame(&mut writer, &payload).await?;
@@ -142,7 +177,7 @@ impl LinkTask {
         let read_acknowledgements = async {
             while let Some(payload) = reader.read_frame().await? {
                 let acknowledgement = decode_value(&payload).map_err(io::Error::other)?;
-                self.send_event(ArchiveEvent::Acknowledged(acknowledgement)).await?;
+                self.send_event(index, ArchiveEvent::Acknowledged(acknowledgement)).await?;
             }
             Ok(())
         };
@@ -153,7 +188,7 @@ impl LinkTask {
         }
     }
 
-    async fn send_event(&self, event: ArchiveEvent) -> io::Result<()> {
-        self.sender.send_event(Event::Archive { index: self.archive_index, event }).await
+    pub async fn send_event(&self, index: usize, event: ArchiveEvent) -> io::Result<()> {
+        self.sender.send_event(Event::Archive { index, event }).await
     }
 }

@@ -61,8 +61,8 @@ const TASK_PERIOD: Duration = Duration::from_micros(500);
 const TIMEOUT_SCAN_PERIOD: Duration = Duration::from_secs(1);
 /// How long a drained executor keeps sending its last messages.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long it then waits for an archive to store its recordings.
-const RECORDING_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it then waits for an archive to store its recordings, unless it has a `stop_timeout`.
+const RECORDING_EXIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 type ClientIndex = usize;
 
@@ -193,7 +193,8 @@ impl EventLoop {
             self.run_round(&mut events, exit_at)?;
         }
         self.context.engine.collect_recordings(self.context.now);
-        let exit_at = self.context.now + RECORDING_EXIT_TIMEOUT;
+        let exit_at =
+            self.stop_timer.find_deadline().unwrap_or(self.context.now + RECORDING_EXIT_TIMEOUT);
         while self.context.engine.has_unarchived_chunks() {
             if self.context.now >= exit_at || self.signal_counts.iter().any(|&count| count > 1) {
                 tracing::error!("exiting with recorded transactions that no archive has stored");

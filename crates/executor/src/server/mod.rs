@@ -4,6 +4,7 @@
 //! moves bytes to and from the voters, and serves HTTP and signals. It decides nothing, so a stuck
 //! event loop renews no lease.
 
+mod archive_discovery;
 mod archive_links;
 mod busy_notices;
 mod client;
@@ -35,6 +36,7 @@ use mio::{Poll, Waker};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 
+use self::archive_discovery::ArchiveDiscovery;
 use self::archive_links::{ArchiveEvent, ArchiveLinks};
 pub use self::compiler::{COMPILER_COMMAND, run_compiler};
 use self::event_loop::{EventLoop, WAKER_TOKEN};
@@ -162,6 +164,7 @@ pub fn run_executor(config: ExecutorConfig) -> io::Result<()> {
     let write_thread =
         has_spare_core.then(|| WriteThread::start_thread(sender.waker.clone())).transpose()?;
     let archive_links = ArchiveLinks::start(&config, &connector, runtime.handle(), &sender)?;
+    runtime.spawn(ArchiveDiscovery::new(&config, archive_links.context.clone()).run_discovery());
     let links = Links::new(&config, connector, runtime.handle().clone(), sender, mismatches);
     let result = EventLoop::new(
         &config,

@@ -22,6 +22,10 @@ impl StopTimer {
         self.start_time.get_or_insert(now);
     }
 
+    pub fn find_deadline(&self) -> Option<Time> {
+        Some(self.start_time? + self.timeout?)
+    }
+
     /// Leaves two thirds of the timeout to the final checkpoints, and fails once it has passed.
     pub fn check_drain(&mut self, engine: &mut Engine, now: Time) -> io::Result<()> {
         let Some((timeout, start_time)) = self.timeout.zip(self.start_time) else { return Ok(()) };

@@ -66,6 +66,11 @@ impl Engine {
         self.recordings.outbox = Outbox::new(archive_count, max_bytes);
     }
 
+    /// It gets the next index, and every chunk that the outbox still has.
+    pub fn add_archive(&mut self) {
+        self.recordings.outbox.add_archive();
+    }
+
     /// A connection counts once the archive has accepted its `NodeOperation::UploadRecordings`.
     pub fn set_archive_connected(&mut self, archive_index: usize, is_connected: bool) {
         self.recordings.outbox.set_connected(archive_index, is_connected);
