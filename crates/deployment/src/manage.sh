@@ -163,7 +163,35 @@ fetch_url() {
         --max-time 15 --retry 600 --retry-delay 1 --retry-max-time 600 --retry-all-errors "$@"
 }
 
-# Returns once every process of the node is ready, and fails after 10 minutes.
+is_archive() {
+    case $1 in archive-*) is_ledger_node "$1" ;; *) false ;; esac
+}
+
+# Prints the archives of the deployment, except the selected node.
+list_other_archives() {
+    for directory in "$nodes"/archive-*; do
+        [ "${directory##*/}" = "$name" ] || ! is_archive "${directory##*/}" || echo "${directory##*/}"
+    done
+}
+
+# Returns once /readyz/current of one of the archives after $1 matches the pattern $1, and fails after
+# 10 minutes. Sets `answer`.
+wait_for_recordings() {
+    pattern=$1
+    shift
+    deadline=$(($(date +%s) + 600))
+    while [ "$(date +%s)" -lt "$deadline" ]; do
+        for archive; do
+            answer=$(curl --silent --cacert "$deployment/monitoring/ca.pem" --max-time 15 \
+                "$(cat "$nodes/$archive/urls")/readyz/current") || answer="no answer"
+            if echo "$answer" | grep -qE "$pattern"; then return; fi
+        done
+        sleep 1
+    done
+    return 1
+}
+
+# Returns once every process of the node is ready, and an archive is current. Fails after 10 minutes.
 wait_for_node() {
     while read -r url; do
         fetch_url "$url/readyz" >/dev/null ||
@@ -174,6 +202,22 @@ wait_for_node() {
         echo "$name does not run chain $chain_id: install it" >&2 && exit 1
     fi
     mark_chain_as_started
+    is_archive "$name" || return 0
+    # Release 0.2.0 serves only the archives that it lists, and its restart follows this command.
+    wait_for_recordings '^current$|refuses it' "$name" ||
+        { echo "$name is not current, so keep the other archives' disks: $answer" >&2 && exit 1; }
+    [ "$answer" = current ] || echo "$name gets its recordings once the other archives are restarted" >&2
+}
+
+# Whether the selected archive was installed before all of the others were added. They may be unable to
+# copy its recordings until its restart, which keeps its disk.
+lists_no_other_archive() {
+    is_archive "$name" || return 1
+    configuration=$(read_host_file "$target/node.toml" </dev/null) && [ -n "$configuration" ] || return 1
+    for archive in $(list_other_archives); do
+        ! echo "$configuration" | grep -qxF "$(grep -m 1 '^index = ' "$nodes/$archive/node.toml")" || return 1
+    done
+    [ -n "$(list_other_archives)" ]
 }
 
 is_on_chain() {
@@ -218,7 +262,7 @@ try_copy_last_principals() {
 # Stops a voter only while the other four are current, and an executor host or a relay only while
 # the others have capacity for its delegations or its spectators.
 restart_node() {
-    leasehold status --wait-until-safe "$name" --timeout 10m \
+    lists_no_other_archive || leasehold status --wait-until-safe "$name" --timeout 10m \
         --profile "$deployment/profiles/reader/profile.toml" >/dev/null
     install_node
     wait_for_node
@@ -281,6 +325,11 @@ copy_certificate() {
 
 # Stops the node, and deletes its unit, configuration and keys. Its data directory stays.
 remove_node() {
+    # shellcheck disable=SC2046 # A node's name is one word.
+    if is_archive "$name" && [ -n "$(list_other_archives)" ] && is_running &&
+        ! wait_for_recordings '^current$' $(list_other_archives); then
+        echo "$name stays, because no other archive is current: $answer" >&2 && exit 1
+    fi
     run_on_host "systemctl disable --now $unit && rm -r /etc/systemd/system/$unit $target"
     rm -r "${nodes:?}/$name"
 }

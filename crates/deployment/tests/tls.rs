@@ -170,3 +170,24 @@ fn loads_pem_files_with_byte_order_marks() {
     assert_eq!(leasehold_net::load_roots(&files.ca).unwrap().len(), 2);
     files.load_peer_server_config().unwrap();
 }
+
+#[test]
+fn an_identity_proof_needs_the_clusters_certificate_its_key_and_the_challenge() {
+    const ARCHIVE: NodeIdentity = NodeIdentity::Ledger(1000);
+    let (cluster, other_cluster) = (create_authority(), create_authority());
+    let load_prover = |directory, identity, name| {
+        leasehold_net::IdentityProver::load(&issue_certificate(directory, identity, name)).unwrap()
+    };
+    let verifier = load_prover(&cluster, VOTER, "verifier");
+    let proof = load_prover(&cluster, ARCHIVE, "archive").create_proof(b"nonce").unwrap();
+    verifier.verify_proof(&proof, b"nonce", ARCHIVE).unwrap();
+    verifier.verify_proof(&proof, b"other", ARCHIVE).unwrap_err();
+    for refused in [
+        verifier.create_proof(b"nonce").unwrap(),
+        load_prover(&other_cluster, ARCHIVE, "foreign").create_proof(b"nonce").unwrap(),
+        proof[..proof.len() - 1].to_vec(),
+        vec![0; 3],
+    ] {
+        verifier.verify_proof(&refused, b"nonce", ARCHIVE).unwrap_err();
+    }
+}

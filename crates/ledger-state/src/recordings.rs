@@ -14,6 +14,10 @@ pub struct RecordedDelegation {
 }
 
 impl State {
+    pub fn get_last_delegation_number(&self) -> DelegationNumber {
+        DelegationNumber(self.header.last_delegation_number)
+    }
+
     pub fn find_recorded(&self, number: DelegationNumber) -> Option<RecordedDelegation> {
         let row = self.find_delegation(number);
         let info = match row {

@@ -81,6 +81,8 @@ impl SafeStop {
             let is_needed_by_drain = || !has_lost_ledger && self.is_drain_pending(start_time);
             let is_safe = match (self.node.get_config().is_archive(), statuses.len()) {
                 (true, 1) => !is_needed_by_drain(),
+                // It has no consumer, and a stop keeps its disk.
+                (true, _) if self.node.check_archive_serving().is_err() => true,
                 // The last archive stays for as long as blocks can follow.
                 (true, _) => {
                     (has_lost_ledger && !last_stops.contains(&Some(false)))

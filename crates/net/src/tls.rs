@@ -60,11 +60,13 @@ impl TlsFiles {
     /// For a listener whose clients must present a node's certificate. The server must still
     /// check which node that is, with [`crate::Stream::get_peer_certificate`].
     pub fn load_peer_server_config(&self) -> io::Result<Arc<ServerConfig>> {
-        let roots = load_roots(&self.ca)?.into();
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
+        build_server_config(self.load_client_verifier()?, self.load_own_certificate()?)
+    }
+
+    pub(crate) fn load_client_verifier(&self) -> io::Result<Arc<dyn ClientCertVerifier>> {
+        WebPkiClientVerifier::builder_with_provider(load_roots(&self.ca)?.into(), create_provider())
             .build()
-            .map_err(|error| describe_file_error(&self.ca, error))?;
-        build_server_config(verifier, self.load_own_certificate()?)
+            .map_err(|error| describe_file_error(&self.ca, error))
     }
 
     /// For connections to a peer listener.

@@ -33,27 +33,21 @@ pub fn can_stop_voter(index: usize, statuses: &[Option<NodeStatus>]) -> bool {
     (0..VOTER_COUNT).all(|other| other == index || are_current[other])
 }
 
-/// Whether its consumers can continue on another archive. A single archive has no safer time.
+/// Whether another archive has all its recordings, and can continue for its consumers. One that does
+/// not serve may still have the only copy of a recording. A single archive has no safer time.
 /// Of several that have been told to stop, the one with the lowest index goes first.
 pub fn can_stop_archive(index: usize, archives: &[Option<NodeStatus>]) -> bool {
-    let get_served_height = |index: usize| {
-        archives[index].as_ref()?.archive.filter(|archive| archive.is_serving)?.height
-    };
-    let Some(height) = get_served_height(index).filter(|_| archives.len() > 1) else { return true };
+    let get_archive = |index: usize| archives[index].as_ref()?.archive;
+    let Some(own) = get_archive(index).filter(|_| archives.len() > 1) else { return true };
     let others = (0..archives.len()).filter(|&other| {
         other > index
             || other < index && archives[other].as_ref().is_some_and(|status| !status.is_stopping)
     });
-    let has_recordings = |&other: &usize| {
-        archives[other]
-            .as_ref()
-            .and_then(|status| status.archive)
-            .is_some_and(|archive| !archive.lacks_recordings)
-    };
-    others
-        .filter(has_recordings)
-        .filter_map(get_served_height)
-        .any(|other| other + MAX_LAG_BLOCKS >= height)
+    others.filter_map(get_archive).any(|other| {
+        other.is_serving
+            && !other.lacks_recordings
+            && other.height.map(|height| height + MAX_LAG_BLOCKS) >= own.height
+    })
 }
 
 /// What a voter that has been told to stop should do.
@@ -155,7 +149,8 @@ mod tests {
         let mut copying = create_archive(true, 10).unwrap();
         copying.archive.as_mut().unwrap().lacks_recordings = true;
         assert!(!can_stop_beside(Some(copying)));
-        assert!(can_stop_archive(0, &[create_archive(false, 10), None]));
+        assert!(!can_stop_archive(0, &[create_archive(false, 10), None]));
+        assert!(can_stop_archive(0, &[create_archive(false, 5), create_archive(true, 10)]));
         assert!(can_stop_archive(0, &[create_archive(true, 10)]));
         let stopping =
             create_archive(true, 10).map(|status| NodeStatus { is_stopping: true, ..status });

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 use super::catalog::{Gap, Recording};
 use super::chunks::cut_chunk;
+use super::repairs::GapChange;
 use super::store::{
     ChunkKind, GAP_TABLE, HEADER_KEY, Header, RECORDING_TABLE, SegmentId, Store, USAGE_TABLE, View,
     encode_chunk_key, encode_header, encode_key, list_index_keys,
@@ -22,6 +23,7 @@ pub struct Batch<'a> {
     pub view: View<'a>,
     pub header: Header,
     writes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    gap_changes: BTreeMap<DelegationNumber, GapChange>,
 }
 
 fn encode_chunk_position(segment: SegmentId, chunk: &RecordingChunk) -> Vec<u8> {
@@ -35,14 +37,15 @@ fn encode_chunk_position(segment: SegmentId, chunk: &RecordingChunk) -> Vec<u8> 
 impl<'a> Batch<'a> {
     pub fn new(store: &'a Store) -> io::Result<Self> {
         let view = store.take_view();
-        Ok(Self { store, header: view.read_header()?, view, writes: BTreeMap::new() })
+        let (writes, gap_changes) = Default::default();
+        Ok(Self { store, header: view.read_header()?, view, writes, gap_changes })
     }
 
-    /// Readers see it at once, and `Database::sync_batches` makes it durable.
-    pub fn commit(mut self) -> io::Result<()> {
+    /// Readers see it at once, and `Store::sync_batches` makes it durable.
+    pub fn commit(mut self) -> io::Result<BTreeMap<DelegationNumber, GapChange>> {
         let header = Header { clock_ms: self.view.clock_ms, ..self.header };
         self.writes.insert(HEADER_KEY.to_vec(), Some(encode_header(header)));
-        self.store.database.write_batch(self.writes)
+        self.store.write_batch(self.writes).map(|()| self.gap_changes)
     }
 
     fn find_value<T: DeserializeOwned>(&self, key: &[u8]) -> io::Result<Option<T>> {
@@ -72,6 +75,7 @@ impl<'a> Batch<'a> {
             return Ok(());
         };
         let (old_gaps, old_bytes) = (recording.list_gaps(), recording.byte_count);
+        let old_missing_count = recording.count_missing(&old_gaps);
         update(self, &mut recording)?;
         for position in 0..recording.segments.len() {
             let segment = &recording.segments[position];
@@ -80,6 +84,12 @@ impl<'a> Batch<'a> {
             }
         }
         let (gaps, is_kept) = (recording.list_gaps(), !recording.segments.is_empty());
+        let missing_count = recording.count_missing(&gaps);
+        if missing_count > old_missing_count {
+            self.gap_changes.insert(origin, GapChange::Grown);
+        } else if missing_count == 0 && old_missing_count > 0 {
+            self.gap_changes.insert(origin, GapChange::Filled);
+        }
         let has_timeout = |gap: &&Gap| gap.timeout.is_some();
         let mut unchanged = old_gaps.iter().filter(has_timeout);
         if let Some(gap) =

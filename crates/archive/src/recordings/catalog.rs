@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use leasehold_ledger_state::RecordedDelegation;
+use leasehold_ledger_state::{RecordedDelegation, State};
 use leasehold_protocol::wire::{ChunkUpload, RecordingChunk};
 use leasehold_protocol::{
     Continuation, DelegationNumber, End, EntryIndex, GroupEpoch, Height, PrincipalId, Sequence,
@@ -192,6 +192,10 @@ impl Recording {
 
     /// Adds one of its delegations as the ledger has it at `height`.
     pub fn merge_delegation(&mut self, delegation: RecordedDelegation, height: Height) {
+        // Release 0.2.0 can have evicted all of a live recording, and a restore revives ended ones.
+        if self.end_height.is_none() && self.min_index == EntryIndex::MAX {
+            (self.min_index, self.has_start) = (0, false);
+        }
         let RecordedDelegation { info, addition_count } = delegation;
         let (number, sequence) = (info.assignment.number, info.committed_sequence);
         let earlier = self.segments.iter().take_while(|segment| segment.number <= number);
@@ -219,6 +223,20 @@ impl Recording {
         self.merge_description(Description { name: info.name, terms: info.terms, height });
     }
 
+    /// Adds all that `state` retains of the lineage.
+    pub fn merge_lineage(&mut self, origin: DelegationNumber, state: &State) {
+        let numbers = Vec::from_iter(self.segments.iter().map(|segment| segment.number));
+        let mut last_number = None;
+        for number in [origin].into_iter().chain(numbers) {
+            if Some(number) > last_number {
+                for delegation in state.iterate_recorded_successors(number) {
+                    last_number = Some(delegation.info.assignment.number);
+                    self.merge_delegation(delegation, state.get_height());
+                }
+            }
+        }
+    }
+
     /// Adds what another archive has learned from the ledger.
     pub fn merge_peer(&mut self, other: Self) {
         for Segment { number, committed, phase, .. } in other.segments {
@@ -226,7 +244,8 @@ impl Recording {
         }
         self.end_height = other.end_height.into_iter().chain(self.end_height).min();
         other.description.into_iter().for_each(|description| self.merge_description(description));
-        if self.byte_count == 0 {
+        if self.byte_count == 0 && (other.min_index < EntryIndex::MAX || other.end_height.is_some())
+        {
             self.min_index = self.min_index.max(other.min_index);
         }
     }
@@ -292,6 +311,18 @@ impl Recording {
             }));
         }
         gaps
+    }
+
+    /// Counts the entries and states in `gaps`, which are its own. The first state of a live
+    /// recording is not due before its first commit.
+    pub fn count_missing(&self, gaps: &[Gap]) -> u64 {
+        let is_due = self.end_height.is_some() || self.is_started();
+        gaps.iter().filter(|_| is_due).map(|gap| (gap.range.end - gap.range.start).max(1)).sum()
+    }
+
+    /// A delegation that ended before it was loaded has no start.
+    pub fn is_started(&self) -> bool {
+        self.find_committed().is_some_and(|committed| committed.index > 0)
     }
 
     /// Whether no executor is expected to fill `gap` any more.

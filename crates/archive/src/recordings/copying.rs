@@ -1,7 +1,8 @@
 //! How an archive gets from its peers what the blocks and the executors have not given it.
 //!
 //! After skipped blocks it merges the part of their catalogs that has changed since. It then asks for
-//! the gaps of every recording, in rounds, and first for those at which a reader waits.
+//! the gaps of every recording, in rounds, and first for those at which a reader waits. A store that
+//! was replaced is copied meanwhile.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,8 +17,10 @@ use serde::{Deserialize, Serialize};
 use super::Recordings;
 use super::catalog::Recording;
 use super::chunks::check_chunk;
+use super::salvage::Salvage;
 use super::store::{ChunkKind, GAP_TABLE, RETENTION_TABLE, SegmentId, View};
 use super::writer::StoreChange;
+use crate::FetchLedgerHeight;
 
 const CATALOG_PAGE_LENGTH: usize = 2048;
 const RECORDINGS_PER_STEP: usize = 256;
@@ -123,13 +126,20 @@ fn read_chunks(
 struct Peer {
     client: Box<dyn RecordingPeer>,
     /// It is not asked again in this round, since each request could wait for a timeout.
-    has_failed: bool,
+    error: Option<Error>,
 }
 
 /// A round is one pass over the recordings with gaps, from the latest.
 pub struct Copier {
     recordings: Arc<Recordings>,
     peers: Vec<Peer>,
+    salvage: Option<Salvage>,
+    fetch_ledger_height: FetchLedgerHeight,
+    /// A `Repairs::epoch`, and a height that the ledger had during it.
+    ledger_height: Option<(u64, Height)>,
+    /// `Repairs::epoch` at the start of this round, if the archive then had caught up and had its
+    /// whole catalog. An earlier round would not find every gap.
+    round_epoch: Option<u64>,
     /// That of the present round, or of the next.
     start_time: Instant,
     /// `None` between two rounds.
@@ -142,23 +152,68 @@ fn create_response_error() -> Error {
 }
 
 impl Copier {
-    pub fn new(recordings: Arc<Recordings>, peers: Vec<Box<dyn RecordingPeer>>) -> Self {
-        let peers = peers.into_iter().map(|client| Peer { client, has_failed: false }).collect();
-        Self { recordings, peers, start_time: Instant::now(), last_origin: None, hole_count: 0 }
+    pub fn new(
+        recordings: Arc<Recordings>,
+        peers: Vec<Box<dyn RecordingPeer>>,
+        fetch_ledger_height: FetchLedgerHeight,
+    ) -> Self {
+        Self {
+            recordings,
+            peers: peers.into_iter().map(|client| Peer { client, error: None }).collect(),
+            salvage: None,
+            fetch_ledger_height,
+            ledger_height: None,
+            round_epoch: None,
+            start_time: Instant::now(),
+            last_origin: None,
+            hole_count: 0,
+        }
     }
 
     pub fn run(mut self) {
         loop {
             // Only a block shows whether the archive has skipped any.
             let has_block = self.recordings.get_height() > Height::ZERO;
+            let is_salvaging = has_block && self.continue_salvage();
             if has_block && self.last_origin.is_none() && Instant::now() >= self.start_time {
                 self.start_round();
             }
             self.fill_awaited_gaps();
-            if !self.continue_round().unwrap_or(false) {
+            if !self.continue_round().unwrap_or(false) && !is_salvaging {
                 thread::sleep(POLL_INTERVAL);
             }
         }
+    }
+
+    /// Returns whether another step is due at once.
+    pub(super) fn continue_salvage(&mut self) -> bool {
+        if !self.recordings.lock_repairs().is_salvaging {
+            return false;
+        }
+        let mut run_step = || {
+            let replacement_count = self.recordings.lock_repairs().replacement_count;
+            self.salvage.take_if(|salvage| salvage.replacement_count != replacement_count);
+            let salvage = match &mut self.salvage {
+                Some(salvage) => salvage,
+                slot => slot.insert(Salvage::start(&self.recordings)?),
+            };
+            if salvage.run_step(&self.recordings)? {
+                self.salvage = None;
+            }
+            io::Result::Ok(())
+        };
+        run_step()
+            .inspect_err(|error| tracing::warn!(%error, "cannot copy the replaced recordings"))
+            .is_ok()
+    }
+
+    /// Returns whether `test` holds for the copy of the replaced stores, if one is due.
+    fn test_salvage(&self, test: impl FnOnce(&Salvage) -> bool) -> bool {
+        let repairs = self.recordings.lock_repairs();
+        let (is_salvaging, count) = (repairs.is_salvaging, repairs.replacement_count);
+        drop(repairs);
+        let salvage = self.salvage.as_ref().filter(|salvage| salvage.replacement_count == count);
+        !is_salvaging || salvage.is_some_and(test)
     }
 
     /// Returns whether every peer has succeeded throughout this round.
@@ -166,40 +221,62 @@ impl Copier {
         &mut self,
         ask: impl Fn(&Recordings, &mut dyn RecordingPeer) -> Result<(), Error>,
     ) -> bool {
-        for peer in self.peers.iter_mut().filter(|peer| !peer.has_failed) {
-            if let Err(error) = ask(&self.recordings, &mut *peer.client) {
-                tracing::debug!(%error, "cannot copy recordings from another archive");
-                peer.has_failed = true;
-            }
+        for peer in self.peers.iter_mut().filter(|peer| peer.error.is_none()) {
+            peer.error = ask(&self.recordings, &mut *peer.client).err();
         }
-        self.peers.iter().all(|peer| !peer.has_failed)
+        self.peers.iter().all(|peer| peer.error.is_none())
+    }
+
+    /// Returns whether every peer has answered.
+    fn fill_gaps(&mut self, origins: &[DelegationNumber]) -> bool {
+        let height = self.recordings.get_height();
+        let is_answered = self.ask_peers(|recordings, peer| copy_gaps(recordings, peer, origins));
+        if is_answered {
+            self.recordings.lock_repairs().record_answers(origins, height);
+        }
+        is_answered
+    }
+
+    /// Whether the recordings have a height that the ledger had during `epoch`.
+    fn has_caught_up(&mut self, epoch: u64) -> bool {
+        if self.ledger_height.is_none_or(|(other, _)| other != epoch) {
+            self.ledger_height = (self.fetch_ledger_height)().ok().map(|height| (epoch, height));
+        }
+        self.ledger_height.is_some_and(|(_, height)| self.recordings.get_height() >= height)
     }
 
     pub(super) fn start_round(&mut self) {
-        self.peers.iter_mut().for_each(|peer| peer.has_failed = false);
-        let is_reachable =
-            self.ask_peers(|_, peer| peer.send_request(&CopyRequest::Chunks(Vec::new())).map(drop));
-        let header = self.recordings.read_view(|view| view.read_header());
-        // Without a peer, the rest of a corrupt database is better than none.
-        if is_reachable
+        self.peers.iter_mut().for_each(|peer| peer.error = None);
+        // Without a peer, a copy would gain nothing, and readers would wait for it.
+        if self.recordings.is_corrupt.load(Ordering::Relaxed)
             && !self.peers.is_empty()
-            && self.recordings.is_corrupt.load(Ordering::Relaxed)
+            && self
+                .ask_peers(|_, peer| peer.send_request(&CopyRequest::Chunks(Vec::new())).map(drop))
         {
             return drop(self.recordings.apply_change(StoreChange::Discard));
         }
-        if let Some(heights) = header.ok().and_then(|header| header.skipped_heights)
-            && self.ask_peers(|recordings, peer| copy_catalog(recordings, peer, heights))
-        {
-            drop(self.recordings.apply_change(StoreChange::CatalogEnd(heights)));
+        let epoch = self.recordings.lock_repairs().epoch;
+        let header = self.recordings.read_view(|view| view.read_header());
+        let mut has_catalog = header.is_ok();
+        if let Some(heights) = header.ok().and_then(|header| header.skipped_heights) {
+            has_catalog = self.test_salvage(Salvage::has_copied_catalog)
+                && self.ask_peers(|recordings, peer| copy_catalog(recordings, peer, heights))
+                && self.recordings.apply_change(StoreChange::CatalogEnd(heights)).is_ok();
         }
+        let is_conclusive =
+            has_catalog && self.test_salvage(|_| false) && self.has_caught_up(epoch);
+        self.round_epoch = is_conclusive.then_some(epoch);
         (self.start_time, self.last_origin, self.hole_count) = (Instant::now(), Some(u64::MAX), 0);
     }
 
     pub(super) fn fill_awaited_gaps(&mut self) {
-        let origins = self.recordings.take_awaited(RECORDINGS_PER_STEP);
-        let is_answered = self.ask_peers(|recordings, peer| copy_gaps(recordings, peer, &origins));
-        if is_answered || self.recordings.is_reconciled() {
-            self.recordings.record_asked(&origins);
+        let origins = self.recordings.lock_repairs().take_awaited(RECORDINGS_PER_STEP);
+        let is_salvaged =
+            self.test_salvage(|salvage| salvage.copy_awaited(&self.recordings, &origins).is_ok());
+        let is_answered = self.fill_gaps(&origins);
+        let mut repairs = self.recordings.lock_repairs();
+        if is_salvaged && is_answered || repairs.is_reconciled {
+            repairs.record_asked(&origins);
         }
     }
 
@@ -210,18 +287,28 @@ impl Copier {
             let entries = view.iterate_index(GAP_TABLE, &[], &[last_origin]).rev();
             entries.take(RECORDINGS_PER_STEP).map(|entry| Ok(DelegationNumber(entry?.1))).collect()
         })?;
-        let is_answered = self.ask_peers(|recordings, peer| copy_gaps(recordings, peer, &origins));
+        let is_answered = self.fill_gaps(&origins);
         self.hole_count += self.recordings.read_view(|view| count_holes(view, &origins))?;
         self.last_origin = origins.last().and_then(|origin| origin.0.checked_sub(1));
         if self.last_origin.is_none() {
-            let header = self.recordings.read_view(|view| view.read_header())?;
-            let has_catalog = header.height > Height::ZERO && header.skipped_heights.is_none();
-            self.recordings.finish_round(is_answered && has_catalog, self.hole_count);
-            let delay = (ROUND_DELAY_FACTOR * self.start_time.elapsed())
-                .clamp(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
-            self.start_time = Instant::now() + delay;
+            self.finish_round(is_answered);
         }
         Ok(self.last_origin.is_some())
+    }
+
+    fn finish_round(&mut self, is_answered: bool) {
+        let mut repairs = self.recordings.lock_repairs();
+        repairs.is_reconciled |= is_answered && self.round_epoch == Some(repairs.epoch);
+        repairs.hole_count = repairs.is_reconciled.then_some(self.hole_count);
+        let error = self.peers.iter().find_map(|peer| peer.error.clone());
+        if let (Some(error), None) = (&error, &repairs.peer_error) {
+            tracing::warn!(%error, "cannot copy recordings from another archive");
+        }
+        repairs.peer_error = error;
+        let delay = (ROUND_DELAY_FACTOR * self.start_time.elapsed())
+            .clamp(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
+        let is_urgent = is_answered && !repairs.is_reconciled;
+        self.start_time = Instant::now() + if is_urgent { MIN_ROUND_DELAY } else { delay };
     }
 }
 
@@ -289,10 +376,7 @@ fn copy_gaps(
 fn count_holes(view: &View<'_>, origins: &[DelegationNumber]) -> io::Result<u64> {
     origins.iter().try_fold(0, |hole_count, &origin| {
         let has_hole = view.find_recording(origin)?.is_some_and(|recording| {
-            // A delegation that ended before it was loaded has no start.
-            let is_started =
-                recording.find_committed().is_some_and(|committed| committed.index > 0);
-            is_started
+            recording.is_started()
                 && recording.list_gaps().iter().any(|gap| recording.is_overdue(gap, view.clock_ms))
         });
         Ok(hole_count + u64::from(has_hole))

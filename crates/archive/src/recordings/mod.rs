@@ -8,25 +8,28 @@ mod batch;
 mod catalog;
 mod chunks;
 mod copying;
+mod journal;
 mod reader;
+#[cfg(test)]
+mod repair_tests;
+mod repairs;
+mod restore;
+mod salvage;
 mod store;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
-use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::ChunkUpload;
-use leasehold_protocol::{
-    ChainId, DelegationNumber, Error, Height, RecordingQuery, RecordingSubject, Token,
-};
+use leasehold_protocol::{ChainId, Error, Height, RecordingQuery, RecordingSubject, Token};
 use tokio::sync::watch;
 
 use self::access::Rights;
@@ -34,13 +37,12 @@ pub use self::chunks::check_chunk;
 pub use self::copying::{Copier, CopyAnswer, CopyRequest, RecordingPeer};
 use self::reader::Reader;
 pub use self::reader::Reading;
+use self::repairs::Repairs;
+use self::salvage::{list_replaced_stores, move_corrupt_store};
 use self::store::{Store, View};
 use self::writer::Confirmation;
 pub use self::writer::{StoreChange, Writer};
-use crate::files::{is_corruption, remove_directory, sync_directory};
-
-/// For this long after the peers were asked for a recording's gaps, a reader is told of its holes.
-const PEER_ANSWER_LIFETIME: Duration = Duration::from_secs(10);
+use crate::files::is_corruption;
 
 #[derive(Clone, Debug)]
 pub struct RecordingSettings {
@@ -60,19 +62,6 @@ pub struct RecordingCounters {
     pub eviction_count: AtomicU64,
     pub copied_chunk_count: AtomicU64,
     pub read_error_count: AtomicU64,
-}
-
-/// What the readers and the copier tell each other.
-#[derive(Default)]
-struct Repairs {
-    /// The recordings at whose gaps a reader waits.
-    awaited: BTreeSet<DelegationNumber>,
-    /// When the peers were asked for such gaps.
-    asked: BTreeMap<DelegationNumber, Instant>,
-    /// All peers have answered for all gaps once, so this archive no longer waits for one that is down.
-    is_reconciled: bool,
-    /// The recordings with a hole in the last round.
-    hole_count: Option<u64>,
 }
 
 pub struct Recordings {
@@ -111,11 +100,12 @@ impl Recordings {
         };
         let RecordingSettings { ref directory, chain_id, .. } = recordings.settings;
         match Store::open(directory, chain_id) {
-            Err(error) if is_corruption(&error) => recordings.discard_store(&error)?,
+            Err(error) if is_corruption(&error) => recordings.replace_store(&error)?,
             result => {
                 *recordings.store.write().expect("no holder of the lock panics") = Some(result?)
             }
         }
+        recordings.lock_repairs().is_salvaging = !list_replaced_stores(directory)?.is_empty();
         let header = recordings.lock_store().get().take_view().read_header()?;
         if !header.chain_id.has_common_ancestor(chain_id) {
             let message = format!("they are of chain {}, not {chain_id}", header.chain_id);
@@ -132,20 +122,20 @@ impl Recordings {
         self.repairs.lock().expect("no holder of the lock panics")
     }
 
-    /// Continues as an archive with an empty disk. The old directory stays, as it may be the only copy.
-    fn discard_store(&self, cause: &io::Error) -> io::Result<()> {
-        let directory = &self.settings.directory;
-        let replaced_directory = directory.with_added_extension("replaced");
-        tracing::error!(%cause, "moving the recordings to {}", replaced_directory.display());
+    /// Continues with an empty store, which the copier fills from the corrupt one and from the peers.
+    fn replace_store(&self, cause: &io::Error) -> io::Result<()> {
         let mut store = self.store.write().expect("no holder of the lock panics");
         drop(store.take());
         self.height.send_replace(Height::ZERO);
-        *self.lock_repairs() = Repairs::default();
+        let mut repairs = self.lock_repairs();
+        repairs.require_round();
+        (repairs.replacement_count, repairs.is_salvaging) = (repairs.replacement_count + 1, true);
+        drop(repairs);
         self.is_corrupt.store(false, Ordering::Relaxed);
-        remove_directory(&replaced_directory)?;
-        fs::rename(directory, replaced_directory)?;
-        sync_directory(directory.parent().unwrap_or(directory))?;
-        *store = Some(Store::open(directory, self.settings.chain_id)?);
+        self.counters.read_error_count.fetch_add(1, Ordering::Relaxed);
+        let path = move_corrupt_store(&self.settings.directory)?;
+        tracing::error!(%cause, "moved the corrupt recordings to {}", path.display());
+        *store = Some(Store::open(&self.settings.directory, self.settings.chain_id)?);
         Ok(())
     }
 
@@ -177,6 +167,18 @@ impl Recordings {
         self.lock_repairs().is_reconciled
     }
 
+    /// Whether it has all that its peers have, apart from the last blocks up to `ledger_height`.
+    pub fn is_current(&self, ledger_height: Height) -> bool {
+        let height = self.get_height();
+        !self.is_corrupt.load(Ordering::Relaxed)
+            && self.lock_repairs().is_current(height, ledger_height)
+    }
+
+    /// Returns why a peer has failed in the copier's last round.
+    pub fn find_peer_error(&self) -> Option<Error> {
+        self.lock_repairs().peer_error.clone()
+    }
+
     pub fn find_hole_count(&self) -> Option<u64> {
         self.lock_repairs().hole_count
     }
@@ -203,7 +205,18 @@ impl Recordings {
 
     /// Reads the disk. The caller has checked that the request is from a peer.
     pub fn answer_peer(&self, request: &CopyRequest) -> Result<CopyAnswer, Error> {
-        self.read_view(|view| copying::answer_request(view, request))?
+        let answer = self.read_view(|view| {
+            // The peer would conclude that nobody has the rest.
+            if self.lock_repairs().is_salvaging {
+                return Ok(Err(Error::Unavailable("the peer is repairing its disk".to_owned())));
+            }
+            copying::answer_request(view, request)
+        });
+        // The peer could never get past the corrupt part.
+        if answer.is_err() && self.is_corrupt.load(Ordering::Relaxed) {
+            drop(self.changes.send((StoreChange::Discard, Box::new(|| {}))));
+        }
+        answer?
     }
 
     /// Reads the disk. The caller has verified the signature of `token`, and has waited for a height.
@@ -221,10 +234,8 @@ impl Recordings {
             }
         };
         // The view that follows has what the peers have sent.
-        let has_asked_peers = origin.is_some_and(|origin| {
-            let repairs = self.lock_repairs();
-            repairs.asked.get(&origin).is_some_and(|time| time.elapsed() < PEER_ANSWER_LIFETIME)
-        });
+        let has_asked_peers =
+            origin.is_some_and(|origin| self.lock_repairs().has_asked_peers(origin));
         let reading = self.read_view(|view| {
             let header = view.read_header()?;
             let recording = origin.map(|origin| view.find_recording(origin)).transpose()?.flatten();
@@ -258,22 +269,6 @@ impl Recordings {
             self.lock_repairs().awaited.extend(origin);
         }
         Ok(reading)
-    }
-
-    fn take_awaited(&self, max_count: usize) -> Vec<DelegationNumber> {
-        let mut repairs = self.lock_repairs();
-        repairs.asked.retain(|_, time| time.elapsed() < PEER_ANSWER_LIFETIME);
-        std::iter::from_fn(|| repairs.awaited.pop_first()).take(max_count).collect()
-    }
-
-    fn record_asked(&self, origins: &[DelegationNumber]) {
-        self.lock_repairs().asked.extend(origins.iter().map(|&origin| (origin, Instant::now())));
-    }
-
-    fn finish_round(&self, is_answered: bool, hole_count: u64) {
-        let mut repairs = self.lock_repairs();
-        repairs.is_reconciled |= is_answered;
-        repairs.hole_count = repairs.is_reconciled.then_some(hole_count);
     }
 }
 

@@ -352,16 +352,31 @@ impl<'a> Reader<'a> {
         let mut base_time_ms: u64 = 0;
         for (earlier, span) in &self.spans {
             if earlier.number < segment.number && !span.is_empty() {
-                self.scan_entries(earlier, span.end - 1..span.end, |entry, _| {
-                    base_time_ms = base_time_ms.saturating_add(entry.time_ms);
-                    Ok(false)
-                })?;
+                base_time_ms = base_time_ms.saturating_add(self.find_last_time_ms(earlier, span)?);
             }
         }
         let snapshot = Box::new(snapshot);
         let state = Some(RecordedState { base_time_ms, time_ms, follows_hole, snapshot });
         let page = RecordingPage { state, ..self.create_empty_page(segment.number, progress) };
         Ok(Reading::Page(page, delay))
+    }
+
+    /// Returns the time of the last entry of `span`. If that is missing, a reader has seen at most
+    /// the last stored entry or state.
+    fn find_last_time_ms(&self, segment: &'a Segment, span: &Range<EntryIndex>) -> io::Result<u64> {
+        let (mut time_ms, mut ranges) = (0, segment.ranges.iter());
+        let last_range = ranges.rfind(|range| range.start < span.end);
+        let last_index = last_range.map_or(0, |range| range.end.min(span.end));
+        if last_index > span.start {
+            self.scan_entries(segment, last_index - 1..last_index, |entry, _| {
+                time_ms = entry.time_ms;
+                Ok(false)
+            })?;
+        }
+        let indexes = (last_index.max(span.start) + 1, span.end);
+        let state =
+            self.iterate_states(&(segment, span.clone()), indexes).next_back().transpose()?;
+        Ok(state.map_or(time_ms, |(state_time_ms, _)| state_time_ms))
     }
 
     /// Returns a page without contents, for a reader at `index`.

@@ -13,9 +13,10 @@
 
 use std::ops::{Bound, RangeInclusive};
 use std::path::Path;
+use std::sync::Mutex;
 use std::{fs, io};
 
-use fjall::{KeyspaceCreateOptions, Readable};
+use fjall::{AbstractTree, KeyspaceCreateOptions, Readable};
 use leasehold_protocol::wire::{RecordingChunk, encode_value};
 use leasehold_protocol::{ChainId, DelegationNumber, EntryIndex, Height, PrincipalId, Time};
 use leasehold_store::convert_read_error;
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::catalog::Recording;
+use super::journal::{SyncedPosition, remove_damaged_batches, verify_journals};
 use crate::database::{Database, Layout};
 use crate::files::{
     check_format_version, create_corruption_error, decode_stored, remove_directory, sync_directory,
@@ -109,7 +111,11 @@ pub fn encode_header(header: Header) -> Vec<u8> {
 }
 
 pub struct Store {
-    pub database: Database,
+    /// Taken between two batches. One at another time can have a part of a batch, because the end of
+    /// a flush or a compaction also advances fjall's visible sequence number.
+    snapshot: Mutex<fjall::Snapshot>,
+    database: Database,
+    synced_position: SyncedPosition,
     /// The `clock_ms` of the header, and the time, when it was opened.
     clock: (u64, Time),
 }
@@ -129,10 +135,54 @@ impl Store {
             fs::rename(new_directory, directory)?;
             sync_directory(&directory.join(".."))?;
         }
-        let mut store =
-            Self { database: Database::open(directory, LAYOUT)?, clock: (0, Time::ZERO) };
+        let synced_number = SyncedPosition::read_sequence_number(directory);
+        verify_journals(directory, synced_number)?;
+        let store = Self::open_unverified(directory)?;
+        let Database { keyspace, has_lost_journal, .. } = &store.database;
+        if *has_lost_journal || keyspace.tree.get_highest_seqno() < synced_number {
+            return Err(create_corruption_error(
+                "their journal is corrupt: it lacks synced batches",
+            ));
+        }
+        Ok(store)
+    }
+
+    /// Its rows may name chunks that it lacks.
+    pub fn open_corrupt(directory: &Path) -> io::Result<Self> {
+        remove_damaged_batches(directory)?;
+        Self::open_unverified(directory)
+    }
+
+    fn open_unverified(directory: &Path) -> io::Result<Self> {
+        let database = Database::open(directory, LAYOUT)?;
+        let (snapshot, synced_position) =
+            (Mutex::new(database.take_snapshot()), SyncedPosition::open(directory)?);
+        let mut store = Self { snapshot, database, synced_position, clock: (0, Time::ZERO) };
         store.clock = (store.take_view().read_header()?.clock_ms, leasehold_os::read_clock());
         Ok(store)
+    }
+
+    /// Is atomic. Only one thread may write.
+    pub fn write_batch(
+        &self,
+        entries: impl IntoIterator<Item = (Vec<u8>, Option<Vec<u8>>)>,
+    ) -> io::Result<()> {
+        self.database.write_batch(entries)?;
+        *self.snapshot.lock().expect("no holder of the lock panics") =
+            self.database.take_snapshot();
+        Ok(())
+    }
+
+    pub fn sync_batches(&self) -> io::Result<()> {
+        self.database.sync_batches()?;
+        // After a flush there is none, and the previous position stays valid.
+        let number = self.database.keyspace.tree.get_highest_memtable_seqno();
+        number.map_or(Ok(()), |number| self.synced_position.write_sequence_number(number))
+    }
+
+    #[cfg(test)]
+    pub fn write_table(&self) {
+        self.database.keyspace.rotate_memtable_and_wait().unwrap();
     }
 
     /// It stands still between two processes, so it never overstates an age.
@@ -141,7 +191,7 @@ impl Store {
     }
 
     pub fn take_view(&self) -> View<'_> {
-        let snapshot = self.database.take_snapshot();
+        let snapshot = self.snapshot.lock().expect("no holder of the lock panics").clone();
         View { database: &self.database, snapshot, clock_ms: self.read_clock_ms() }
     }
 }
@@ -176,6 +226,19 @@ impl View<'_> {
 
     pub fn find_recording(&self, origin: DelegationNumber) -> io::Result<Option<Recording>> {
         self.find_value(&encode_key(RECORDING_TABLE, &[origin.0]))
+    }
+
+    /// Yields the recordings from `first_origin` on, each with its origin.
+    pub fn iterate_recordings(
+        &self,
+        first_origin: u64,
+    ) -> impl DoubleEndedIterator<Item = io::Result<(u64, Recording)>> + use<> {
+        let [first, last] =
+            [first_origin, u64::MAX].map(|origin| encode_key(RECORDING_TABLE, &[origin]));
+        self.iterate_entries(first, last).map(|entry| {
+            let (key, value) = entry?;
+            Ok((decode_last_fields(&key).1, decode_stored(&value)?))
+        })
     }
 
     /// Returns the latest lineage with this name.
@@ -222,5 +285,24 @@ impl View<'_> {
             let (_, value) = entry?;
             Ok((decode_stored(&value)?, value.len()))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_view_has_no_part_of_a_later_batch() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(&directory.path().join("recordings"), ChainId([1; 8])).unwrap();
+        // A batch has inserted its first item when a flush ends.
+        let tree = &store.database.keyspace.tree;
+        tree.insert("first", "", tree.get_highest_seqno().unwrap() + 1);
+        store.write_table();
+        assert!(
+            store.database.take_snapshot().contains_key(&store.database.keyspace, "first").unwrap()
+        );
+        assert!(!store.take_view().contains_key(b"first").unwrap());
     }
 }

@@ -49,7 +49,7 @@ fn create_value(delegation: u64, index: EntryIndex) -> Vec<u8> {
 }
 
 /// Entry `index` has the time `index` seconds. `value` is that of a state, for an empty range.
-fn create_upload(
+pub(super) fn create_upload(
     delegation: u64,
     (start, end): (EntryIndex, EntryIndex),
     value: &[u8],
@@ -275,6 +275,19 @@ fn reports_a_hole_only_once_nobody_is_expected_to_fill_it() {
     );
     fixture.store_upload(create_upload(1, (1, 6), b""));
     assert_eq!(list_indexes(&fixture, true), Vec::from_iter((0..=12).map(|index| (index, false))));
+}
+
+#[test]
+fn a_delegation_whose_end_is_missing_counts_with_its_last_stored_time() {
+    let mut fixture = Fixture::new();
+    fixture.apply_change(describe_delegation(1, 9, Phase::Reverted));
+    fixture.apply_change(describe_delegation(2, 9, Phase::Active));
+    fixture.store_upload(create_upload(2, (9, 9), b""));
+    for (range, expected_ms) in [((0, 4), 4000), ((6, 6), 6000), ((6, 9), 9000)] {
+        fixture.store_upload(create_upload(1, range, b""));
+        let page = fixture.read_page(Access::Reader, RecordingStart::Latest, true).unwrap();
+        assert_eq!(page.state.unwrap().base_time_ms, expected_ms);
+    }
 }
 
 #[test]

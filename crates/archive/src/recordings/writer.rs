@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use leasehold_ledger_state::{BlockEffects, RecordedDelegation, State};
@@ -14,7 +14,8 @@ use leasehold_protocol::{DelegationNumber, EntryIndex, Height, PrincipalId};
 
 use super::Recordings;
 use super::batch::Batch;
-use super::catalog::{Phase, Recording};
+use super::catalog::Recording;
+use super::restore::follow_restore;
 use super::store::{ChunkKind, OWNER_TABLE, RETENTION_TABLE, Store, USAGE_TABLE};
 use crate::Input;
 use crate::files::is_corruption;
@@ -27,6 +28,8 @@ const _: () = assert!(BLOCK_QUEUE_LENGTH as u64 + MAX_UNSYNCED_BLOCKS < FEED_RET
 const MAX_BATCH_BYTES: usize = 16 * 1024 * 1024;
 /// The recordings that one block expires, and again those that it evicts for one owner.
 const REMOVALS_PER_BLOCK: usize = 1024;
+/// After this long without a block, the archive may be far behind the ledger and its peers.
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Is called once a change is synced, and dropped if that fails.
 pub type Confirmation = Box<dyn FnOnce() + Send>;
@@ -38,7 +41,7 @@ pub enum StoreChange {
     Catalog(Vec<(DelegationNumber, Recording)>),
     /// The peers' catalogs have made up for these `Header::skipped_heights`.
     CatalogEnd((Height, Height)),
-    /// A read has found corruption, and a peer can replace the recordings.
+    /// Replaces the store if a read has found it corrupt.
     Discard,
 }
 
@@ -50,12 +53,14 @@ pub struct Writer {
     /// For each owner, the live recording that its limit has cut last.
     eviction_cursors: BTreeMap<PrincipalId, u64>,
     unsynced_block_count: u64,
+    block_time: Instant,
 }
 
 impl Writer {
     pub fn new(recordings: Arc<Recordings>) -> Self {
         let (unconfirmed, eviction_cursors) = Default::default();
-        Self { recordings, unconfirmed, eviction_cursors, unsynced_block_count: 0 }
+        let block_time = Instant::now();
+        Self { recordings, unconfirmed, eviction_cursors, unsynced_block_count: 0, block_time }
     }
 
     /// The sender blocks while the writer is behind.
@@ -75,10 +80,14 @@ impl Writer {
                 },
                 recv(changes) -> first => self.apply_changes(first.into_iter().chain(changes.try_iter())),
             };
-            match result {
-                Err(error) if is_corruption(&error) => self.recordings.discard_store(&error)?,
-                result => result?,
-            }
+            self.handle_corruption(result)?;
+        }
+    }
+
+    pub(super) fn handle_corruption(&self, result: io::Result<()>) -> io::Result<()> {
+        match result {
+            Err(error) if is_corruption(&error) => self.recordings.replace_store(&error),
+            result => result,
         }
     }
 
@@ -93,6 +102,12 @@ impl Writer {
         for (change, confirmation) in changes {
             let mut batch = Batch::new(store)?;
             match change {
+                // `follow_restore` needs the store as the earlier chain has left it. The sender repeats them.
+                StoreChange::Uploads { .. }
+                    if batch.header.chain_id != recordings.settings.chain_id =>
+                {
+                    continue;
+                }
                 StoreChange::Uploads { uploads, is_copy, arrival_time } => {
                     // Each rounding makes the arrival later.
                     let queued_ms = arrival_time.elapsed().as_millis() as u64;
@@ -115,13 +130,15 @@ impl Writer {
                 StoreChange::CatalogEnd(heights) => {
                     batch.header.skipped_heights.take_if(|skipped| *skipped == heights);
                 }
+                StoreChange::Discard if !recordings.is_corrupt.load(Ordering::Relaxed) => {}
                 StoreChange::Discard => {
                     return Err(crate::files::create_corruption_error(
                         "a read has found it corrupt",
                     ));
                 }
             }
-            batch.commit()?;
+            let gap_changes = batch.commit()?;
+            recordings.lock_repairs().record_gap_changes(gap_changes, None);
             confirmations.push(confirmation);
             if byte_count >= MAX_BATCH_BYTES {
                 break;
@@ -134,7 +151,7 @@ impl Writer {
 
     fn sync_store(&mut self, store: &Store) -> io::Result<()> {
         self.unsynced_block_count = 0;
-        store.database.sync_batches()
+        store.sync_batches()
     }
 
     pub fn apply_block(&mut self, effects: &BlockEffects) -> io::Result<()> {
@@ -152,14 +169,22 @@ impl Writer {
             return Ok(());
         }
         batch.header.height = height;
+        let interval = std::mem::replace(&mut self.block_time, Instant::now()).elapsed();
+        if interval > MAX_BLOCK_INTERVAL || height > last_height + 1 {
+            recordings.lock_repairs().require_round();
+        }
         if height > last_height + 1 {
             tracing::warn!(%last_height, %height, "the recordings have missed blocks");
             let first_height = batch.header.skipped_heights.map_or(last_height, |old| old.0);
             batch.header.skipped_heights = Some((first_height, height));
-            recordings.lock_repairs().is_reconciled = false;
             for entry in batch.view.iterate_index(RETENTION_TABLE, &[last_height.0], &[u64::MAX; 2])
             {
                 self.unconfirmed.insert(DelegationNumber(entry?.1));
+            }
+            // Their uploads have preceded their blocks, by any number of heights.
+            for entry in batch.view.iterate_recordings(0).rev() {
+                let (origin, Recording { description: None, .. }) = entry? else { break };
+                self.unconfirmed.insert(DelegationNumber(origin));
             }
             for delegation in state.iterate_recorded() {
                 self.unconfirmed.insert(delegation.info.assignment.origin);
@@ -170,19 +195,24 @@ impl Writer {
         changed.try_for_each(|delegation| merge_delegation(&mut batch, delegation))?;
         for origin in std::mem::take(&mut self.unconfirmed) {
             batch.update_recording((origin, None), |_, recording| {
-                merge_lineage(origin, recording, state);
+                recording.merge_lineage(origin, state);
                 Ok(())
             })?;
         }
-        batch.commit()?;
+        let commit_batch = |batch: Batch<'_>| {
+            let gap_changes = batch.commit()?;
+            recordings.lock_repairs().record_gap_changes(gap_changes, Some(height));
+            io::Result::Ok(())
+        };
+        commit_batch(batch)?;
         recordings.height.send_replace(height);
 
         let mut batch = Batch::new(store)?;
         self.expire_recordings(&mut batch, state)?;
-        batch.commit()?;
+        commit_batch(batch)?;
         let mut batch = Batch::new(store)?;
         self.evict_recordings(&mut batch)?;
-        batch.commit()?;
+        commit_batch(batch)?;
         self.unsynced_block_count += 1;
         if self.unsynced_block_count >= MAX_UNSYNCED_BLOCKS {
             self.sync_store(store)?;
@@ -201,6 +231,11 @@ impl Writer {
                 break;
             }
             batch.update_recording((origin, None), |batch, recording| {
+                // The archive is behind, and has yet to see the block that starts it.
+                if origin > state.get_last_delegation_number() && recording.end_height.is_none() {
+                    recording.first_height = state.get_height();
+                    return Ok(());
+                }
                 batch.drop_chunks((origin, recording), EntryIndex::MAX)?;
                 recording.segments.clear();
                 Ok(())
@@ -222,13 +257,14 @@ impl Writer {
                 let ended = batch.view.iterate_index(OWNER_TABLE, &[id], &[id, u64::MAX]);
                 let [first, last] = [cursor + 1, u64::MAX].map(|origin| [id, u64::MAX, origin]);
                 let live = batch.view.iterate_index(OWNER_TABLE, &first, &last);
-                for (count, entry) in (1..=REMOVALS_PER_BLOCK).zip(ended.chain(live)) {
+                let mut count = 0;
+                for entry in ended.chain(live) {
                     let (height, origin) = entry?;
-                    self.evict_recording(batch, DelegationNumber(origin), height == u64::MAX)?;
+                    count += usize::from(self.evict_recording(batch, DelegationNumber(origin))?);
                     if count == REMOVALS_PER_BLOCK && height == u64::MAX {
                         self.eviction_cursors.insert(owner, origin);
                     }
-                    if batch.read_owner_bytes(owner)? <= max_bytes {
+                    if count == REMOVALS_PER_BLOCK || batch.read_owner_bytes(owner)? <= max_bytes {
                         break;
                     }
                 }
@@ -242,20 +278,19 @@ impl Writer {
         Ok(())
     }
 
-    /// A live recording keeps its last committed state, from which a reader can continue.
-    fn evict_recording(
-        &self,
-        batch: &mut Batch<'_>,
-        origin: DelegationNumber,
-        is_live: bool,
-    ) -> io::Result<()> {
+    /// A live recording keeps its last committed state, from which a reader can continue. Returns
+    /// false for one that no block has shown yet, of which nothing is known to be past.
+    fn evict_recording(&self, batch: &mut Batch<'_>, origin: DelegationNumber) -> io::Result<bool> {
+        if batch.view.find_recording(origin)?.is_none_or(|found| found.description.is_none()) {
+            return Ok(false);
+        }
         batch.update_recording((origin, None), |batch, recording| {
             let mut states =
                 recording.list_spans().into_iter().rev().flat_map(|(segment, span)| {
                     let id = ((origin, segment.number), ChunkKind::State);
                     batch.view.iterate_chunks(id, 0..=span.end).rev()
                 });
-            let min_index = match is_live {
+            let min_index = match recording.end_height.is_none() {
                 true => states.next().transpose()?.map_or(0, |(state, _)| state.start_index),
                 false => EntryIndex::MAX,
             };
@@ -265,7 +300,8 @@ impl Writer {
                 batch.drop_chunks((origin, recording), min_index)?;
             }
             Ok(())
-        })
+        })?;
+        Ok(true)
     }
 }
 
@@ -275,77 +311,4 @@ fn merge_delegation(batch: &mut Batch<'_>, delegation: RecordedDelegation) -> io
         recording.merge_delegation(delegation, batch.header.height);
         Ok(())
     })
-}
-
-/// Adds all that `state` retains of the lineage.
-fn merge_lineage(origin: DelegationNumber, recording: &mut Recording, state: &State) {
-    let numbers = Vec::from_iter(recording.segments.iter().map(|segment| segment.number));
-    let mut last_number = None;
-    for number in [origin].into_iter().chain(numbers) {
-        if Some(number) > last_number {
-            for delegation in state.iterate_recorded_successors(number) {
-                last_number = Some(delegation.info.assignment.number);
-                recording.merge_delegation(delegation, state.get_height());
-            }
-        }
-    }
-}
-
-/// Takes back what the recordings of an earlier chain have beyond the backup that `state` continues.
-fn follow_restore(batch: &mut Batch<'_>, state: &State) -> io::Result<()> {
-    let backup_height = state.find_shared_height(batch.header.height);
-    tracing::warn!(%backup_height, "truncating the recordings of chain {}", batch.header.chain_id);
-    let entries = batch.view.iterate_index(RETENTION_TABLE, &[backup_height.0 + 1], &[u64::MAX; 2]);
-    for entry in entries {
-        let origin = DelegationNumber(entry?.1);
-        batch.update_recording((origin, None), |batch, recording| {
-            let mut segments = recording.segments.iter();
-            // The ledger has forgotten the earlier ones, and has never had the later ones.
-            let last_known = segments.rposition(|old| state.find_recorded(old.number).is_some());
-            while recording.segments.len() > last_known.map_or(0, |position| position + 1) {
-                let position = recording.segments.len() - 1;
-                batch.retain_chunks((origin, recording), position, u64::MAX..=u64::MAX)?;
-                recording.segments.pop();
-            }
-            if let Some(last) = recording.segments.last_mut() {
-                let row =
-                    state.find_recorded(last.number).filter(|row| row.addition_count.is_some());
-                last.committed.take_if(|_| row.is_some());
-                (last.phase, recording.end_height, recording.description) =
-                    (Phase::Active, None, None);
-                merge_lineage(origin, recording, state);
-            }
-            remove_lost_resets(batch, origin, recording)
-        })?;
-    }
-    (batch.header.chain_id, batch.header.height) = (state.get_chain_id(), backup_height);
-    Ok(())
-}
-
-/// The restored chain repeats the generations of the resets that it has lost. Such a reset has also
-/// replaced its slot's previous one in the catalog, so that is read from the chunks again.
-fn remove_lost_resets(
-    batch: &Batch<'_>,
-    origin: DelegationNumber,
-    recording: &mut Recording,
-) -> io::Result<()> {
-    let Some(description) = &recording.description else { return Ok(()) };
-    let kept = &description.terms.slot_generations;
-    for segment in &mut recording.segments {
-        let old_count = segment.resets.len();
-        segment.resets.retain(|&(slot, generation, _)| generation <= kept.get_generation(slot));
-        if segment.resets.len() == old_count {
-            continue;
-        }
-        for kind in [ChunkKind::State, ChunkKind::Entries] {
-            let id = ((origin, segment.number), kind);
-            for stored in batch.view.iterate_chunks(id, 0..=EntryIndex::MAX) {
-                let (chunk, _) = stored?;
-                if chunk.slot_generations.find_raised_slots(kept) == 0 {
-                    segment.record_resets(&chunk);
-                }
-            }
-        }
-    }
-    Ok(())
 }

@@ -313,7 +313,7 @@ fn format_archives(cluster: &ClusterStatus) -> String {
         let archive = archive.as_ref()?;
         let state = match (archive.is_serving, archive.has_gap) {
             (false, _) => "loading",
-            (true, false) if archive.lacks_recordings => "serving, copying recordings",
+            (true, _) if archive.lacks_recordings => "serving, copying recordings",
             (true, true) => "serving, with a gap",
             (true, false) => "serving",
         };

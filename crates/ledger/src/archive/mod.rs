@@ -1,5 +1,6 @@
 //! A ledger node's part in history: an archive stores and serves it, and a voter keeps its log for that.
 
+mod copy_access;
 mod log_retention;
 mod metrics;
 mod peers;
@@ -118,10 +119,25 @@ impl NodeHandle {
     pub(crate) fn find_archive_status(&self) -> Option<ArchiveStatus> {
         let ArchiveHandle { archive, recordings, .. } = self.0.archive.as_ref()?;
         let status = archive.get_progress().status;
-        let (copy_key_prefix, lacks_recordings) =
-            (recordings.copy_key_prefix, !recordings.recordings.is_reconciled());
-        let is_serving = status.is_serving && self.get_view().is_recovered;
+        let (view, copy_key_prefix) = (self.get_view(), recordings.copy_access.get_key_prefix());
+        let lacks_recordings =
+            !view.is_recovered || !recordings.recordings.is_current(view.state.get_height());
+        let is_serving = status.is_serving && view.is_recovered;
         Some(ArchiveStatus { is_serving, copy_key_prefix, lacks_recordings, ..status })
+    }
+
+    /// Fails on an archive that may lack recordings which another has.
+    pub(crate) fn check_recordings_copied(&self) -> Result<(), Error> {
+        if self.find_archive_status().is_none_or(|status| !status.lacks_recordings) {
+            return Ok(());
+        }
+        // `manage wait` looks for "refuses it".
+        let cause = match self.get_archive()?.recordings.recordings.find_peer_error() {
+            Some(Error::Unauthorized(_)) => ", and another archive refuses it until its restart",
+            Some(_) => ", and another archive is unavailable",
+            None => "",
+        };
+        Err(Error::Unavailable(format!("this archive is copying recordings{cause}")))
     }
 
     /// Fails on an archive that has yet to catch up.

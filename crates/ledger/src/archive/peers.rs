@@ -1,6 +1,7 @@
 //! Requests to an archive or a voter, on its client address. Only recordings need a key.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -8,15 +9,15 @@ use leasehold_archive::recordings::{CopyAnswer, CopyRequest, RecordingPeer};
 use leasehold_archive::{FetchLedgerHeight, Peer};
 use leasehold_config::{LedgerConfig, ReplicaAddress};
 use leasehold_net::{Connector, NodeIdentity};
-use leasehold_protocol::wire::{
-    LedgerRequest, LedgerResponse, NodeOperation, decode_value, encode_value,
-};
+use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, decode_value, encode_value};
 use leasehold_protocol::{
     Answer, ArchiveStatus, ChainId, ChangePage, Consistency, Error, Height, HistoryQuery,
-    NodeIndex, Query, SigningKey,
+    NodeIndex, Query,
 };
 use leasehold_rpc::{NodeConnection, limit_duration};
 use tokio::runtime::Handle;
+
+use super::copy_access::CopyAccess;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Limits silence only, because a page can take any time on a slow link.
@@ -33,7 +34,7 @@ pub(super) struct ArchiveClient {
 struct BlockingClient(ArchiveClient, Handle);
 
 /// For the thread that copies recordings.
-struct CopyingClient(ArchiveClient, SigningKey, Handle);
+struct CopyingClient(ArchiveClient, Arc<CopyAccess>, Handle);
 
 /// Returns a client for each archive but this node.
 pub(super) fn create_clients(
@@ -71,12 +72,12 @@ pub(super) fn create_peers(
 pub(super) fn create_recording_peers(
     config: &LedgerConfig,
     chain_id: ChainId,
-    key: &SigningKey,
+    access: &Arc<CopyAccess>,
     runtime: Handle,
 ) -> io::Result<Vec<Box<dyn RecordingPeer>>> {
     let clients = create_clients(config, chain_id)?.into_iter();
     Ok(clients
-        .map(|client| Box::new(CopyingClient(client, key.clone(), runtime.clone())) as _)
+        .map(|client| Box::new(CopyingClient(client, access.clone(), runtime.clone())) as _)
         .collect())
 }
 
@@ -124,22 +125,32 @@ impl ArchiveClient {
         Ok(connection)
     }
 
-    /// As `send_request`, on a connection that `key` has opened for copying.
+    async fn open_copy_connection(
+        &self,
+        access: &CopyAccess,
+        with_certificate: bool,
+    ) -> anyhow::Result<NodeConnection> {
+        let mut connection = self.open_connection().await?;
+        connection.send_request(&access.sign_request(&connection.nonce, with_certificate)?).await?;
+        Ok(connection)
+    }
+
+    /// As `send_request`, on a connection for copying.
     async fn copy_recordings(
         &mut self,
-        key: &SigningKey,
+        access: &CopyAccess,
         request: &CopyRequest,
     ) -> anyhow::Result<CopyAnswer> {
+        let is_refusal =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Unauthorized(_)));
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => {
-                let mut connection = self.open_connection().await?;
-                let operation = NodeOperation::CopyRecordings;
-                connection
-                    .send_request(&LedgerRequest::sign_operation(key, &connection.nonce, operation))
-                    .await?;
-                connection
-            }
+            None => match self.open_copy_connection(access, true).await {
+                Err(error) if access.has_certificate() && is_refusal(&error) => {
+                    self.open_copy_connection(access, false).await?
+                }
+                result => result?,
+            },
         };
         let payload = connection.exchange_payload(&encode_value(request)).await?;
         let answer: Result<CopyAnswer, Error> = decode_value(&payload)?;

@@ -15,18 +15,19 @@ use leasehold_archive::recordings::{
 use leasehold_config::LedgerConfig;
 use leasehold_protocol::limits::count_blocks;
 use leasehold_protocol::wire::{
-    ChunkUpload, LedgerResponse, MAX_CHUNK_BYTES, NodeOperation, UploadAcknowledgement,
-    decode_value, encode_value, take_frame,
+    ChunkUpload, LedgerResponse, MAX_CHUNK_BYTES, NodeOperation, PublicAddresses,
+    UploadAcknowledgement, decode_value, encode_value, take_frame,
 };
 use leasehold_protocol::{
     Answer, ChainId, Consistency, Error, Height, Permission, PublicKey, Query, RecordingPage,
-    RecordingProgress, RecordingQuery, SignaturePurpose, SigningKey, Token,
+    RecordingProgress, RecordingQuery, SignaturePurpose, Token,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::peers::{ArchiveClient, create_clients, create_recording_peers};
+use super::copy_access::CopyAccess;
+use super::peers::{create_height_fetcher, create_recording_peers};
 use super::readers::ReadKind;
 use crate::NodeHandle;
 use crate::operations::OperationRequest;
@@ -49,9 +50,7 @@ const MAX_UNSTORED_BYTES: usize = 256 << 20;
 pub(super) struct RecordingsHandle {
     pub recordings: Arc<Recordings>,
     pub blocks: Sender<Input>,
-    /// Random per process. Peers learn it from this node's status, on a connection that they have opened.
-    pub copy_key_prefix: [u8; 16],
-    peers: Mutex<Vec<ArchiveClient>>,
+    pub copy_access: Arc<CopyAccess>,
     unstored_bytes: Arc<Semaphore>,
     freshness: std::sync::Mutex<Freshness>,
 }
@@ -82,7 +81,8 @@ impl RecordingsHandle {
         let byte_limit = settings.max_bytes_per_owner;
         let recordings = Recordings::open(settings)
             .with_context(|| format!("cannot open the recordings in {}", directory.display()))?;
-        let (recordings, key) = (Arc::new(recordings), SigningKey::from_seed(rand::random()));
+        let (recordings, copy_access) =
+            (Arc::new(recordings), Arc::new(CopyAccess::load(config, chain_id)?));
         let measured = recordings.clone();
         leasehold_metrics::watch_resource("owner_recording_bytes", move || {
             (
@@ -98,14 +98,14 @@ impl RecordingsHandle {
                 .context("cannot write the recordings")
                 .unwrap_or_else(report_failure);
         })?;
-        let peers = create_recording_peers(config, chain_id, &key, Handle::current())?;
-        let copier = Copier::new(recordings.clone(), peers);
+        let peers = create_recording_peers(config, chain_id, &copy_access, Handle::current())?;
+        let fetch_height = create_height_fetcher(config, chain_id, Handle::current())?;
+        let copier = Copier::new(recordings.clone(), peers, fetch_height);
         thread::Builder::new().name("copier".to_owned()).spawn(move || copier.run())?;
         Ok(Self {
             recordings,
             blocks,
-            copy_key_prefix: std::array::from_fn(|index| key.get_public_key().0[index]),
-            peers: Mutex::new(create_clients(config, chain_id)?),
+            copy_access,
             unstored_bytes: leasehold_metrics::watch_permits(
                 "unstored_recording_bytes",
                 MAX_UNSTORED_BYTES,
@@ -116,19 +116,6 @@ impl RecordingsHandle {
 
     fn lock_freshness(&self) -> std::sync::MutexGuard<'_, Freshness> {
         self.freshness.lock().expect("no holder of the lock panics")
-    }
-
-    async fn is_peer_key(&self, key: PublicKey) -> bool {
-        for peer in self.peers.lock().await.iter_mut() {
-            if peer
-                .fetch_status()
-                .await
-                .is_ok_and(|status| key.0.starts_with(&status.copy_key_prefix))
-            {
-                return true;
-            }
-        }
-        false
     }
 
     /// Returns only with the connection's end, or once `check_sender` fails.
@@ -226,16 +213,26 @@ impl NodeHandle {
         transport: &mut impl Transport,
     ) -> Result<(), Closed> {
         let refuse = |error| Closed(Some(error));
-        let handle = &self.get_archive().map_err(refuse)?.recordings;
-        key.verify_digest(&SignaturePurpose::Connection.compute_digest(nonce), &proof)
-            .map_err(refuse)?;
         let is_upload = operation == NodeOperation::UploadRecordings;
-        match is_upload {
-            true => self.check_executor_key(key).map_err(refuse)?,
-            false if handle.is_peer_key(key).await => {}
-            false => {
-                return Err(refuse(Error::Unauthorized(format!("key {key} is not an archive's"))));
+        if is_upload {
+            key.verify_digest(&SignaturePurpose::Connection.compute_digest(nonce), &proof)
+                .and_then(|()| self.check_executor_key(key))
+                .map_err(refuse)?;
+        }
+        let handle = match self.get_archive() {
+            Ok(archive) => &archive.recordings,
+            // The executor was started before these archives were added.
+            Err(_) if is_upload => {
+                let archives = self.get_config().archives.iter();
+                let archives = archives.map(|archive| archive.address.clone()).collect();
+                let addresses = PublicAddresses { archives, relays: Vec::new() };
+                let response = encode_value(&LedgerResponse::PublicAddresses(addresses));
+                return transport.write_payload(response.into()).await;
             }
+            Err(error) => return Err(refuse(error)),
+        };
+        if !is_upload {
+            handle.copy_access.check_request(nonce, key, &proof).await.map_err(refuse)?;
         }
         transport.write_payload(encode_value(&LedgerResponse::Received { id }).into()).await?;
         match is_upload {

@@ -188,8 +188,7 @@ pub(super) async fn check_currency(server: Shared) -> ApiResult<&'static str> {
         return Err(Error::Unavailable("this voter has not synced the log".to_owned()).into());
     } else if status.agreement != protocol::Agreement::Agreed {
         return Err(Error::Unavailable("no three voters have this state".to_owned()).into());
-    } else if status.archive.is_some_and(|archive| archive.lacks_recordings) {
-        return Err(Error::Unavailable("this archive is copying recordings".to_owned()).into());
     }
+    server.node.check_recordings_copied()?;
     Ok("current\n")
 }

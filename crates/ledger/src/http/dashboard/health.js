@@ -59,6 +59,7 @@ function listNames(names) {
   return names.slice(0, MAX_LISTED_NAMES).join(", ") + suffix;
 }
 
+const COPYING_RECORDINGS = "copying recordings";
 const findGreatestHeight = (voters) => Math.max(...voters.map(({ status }) => status?.height ?? 0));
 
 /** Returns the voter that leads the latest term. An isolated former leader may still claim its own. */
@@ -73,7 +74,7 @@ export function formatNodeName({ status, index }) {
   return status?.name ?? `${kind}-${index - firstIndex + 1}`;
 }
 
-/** Returns what keeps a ledger node from having the next block, or null. */
+/** Returns what keeps a ledger node from being current, or null. */
 export function findNodeProblem({ status }, voters) {
   if (!status) return "unreachable";
   if (["diverged", "disputed"].includes(status.agreement)) return status.agreement;
@@ -81,7 +82,8 @@ export function findNodeProblem({ status }, voters) {
   if (status.archive && !status.archive.is_serving) return "loading its history";
   const blockCount = findGreatestHeight(voters) - (status.archive?.height ?? status.height);
   if (blockCount > MAX_HEIGHT_DIFFERENCE) return `${formatCount(blockCount)} blocks behind`;
-  return status.leader === null && findLeader(voters) ? "cut off from the leader" : null;
+  if (status.leader === null && findLeader(voters)) return "cut off from the leader";
+  return status.archive?.lacks_recordings ? COPYING_RECORDINGS : null;
 }
 
 /** Returns why the figures are not current, or null. `ageMs` is the time since the last new block. */
@@ -111,7 +113,9 @@ export function* iterateNodeProblems({ voters, replicas, archives, relays }) {
   if (currentCount >= QUORUM && !findLeader(voters)) yield ["critical", "No voter is the leader."];
   const replicaProblems = describeProblems([...replicas, ...archives]);
   if (replicaProblems.length > 0) yield ["warning", `${listNames(replicaProblems)}.`];
-  if (archives.length > 0 && describeProblems(archives).length === archives.length)
+  const servesChanges = (node) =>
+    [null, COPYING_RECORDINGS].includes(findNodeProblem(node, voters));
+  if (archives.length > 0 && !archives.some(servesChanges))
     yield ["critical", "No archive is current, so the consumers of changes wait."];
   const withGaps = archives.filter(({ status }) => status?.archive?.has_gap).map(formatNodeName);
   if (withGaps.length > 0)

@@ -1,0 +1,8 @@
+# Bug 385: one bad bit discarded all recordings in favor of an empty peer
+
+- **Found by** the independent test of leads: 62 of 100 recordings were lost when the second archive got a new disk.
+- **Cause.** A corrupt store was discarded once the peers merely answered, or without any peer if the writer or the compactor met the damage. The next discard deleted it.
+- **Fix.** The corrupt store is renamed and becomes a source (`salvage.rs`). Its readable rows and chunks are copied into the new store, and a binary search finds the end of each unreadable range. Meanwhile the archive is not current and refuses its peers, which would otherwise conclude that nobody has the rest. An old store is deleted only after it was copied again. A `recordings.replaced` of 0.2.0 is copied too.
+- **Rejected.** Marking the bad chunks as gaps in place: each compaction would fail at that block again. Waiting for a complete peer: the compactor's failure stops all writes.
+- **Test.** `a_corrupt_table_costs_only_its_unreadable_chunks_although_the_peer_is_empty`, and the case `recordings/copy-discards-only-recordings`.
+- **Cost.** The recordings take twice their space until the operator deletes the old files. An only archive answers `unavailable` while it copies its catalog. A store whose manifest or header is unreadable is kept, but not copied.
