@@ -27,6 +27,12 @@ fn keeps_every_promise_during_an_upgrade() {
     assert!(report.counters["release.finalized"] > 0);
 }
 
+/// Bug 381: the block with the expiries is published 11 s after the end of their cause.
+#[test]
+fn accepts_a_revert_after_all_executors_have_lost_the_ledger() {
+    run_simulation(50004507, &RunOptions::default());
+}
+
 #[test]
 fn repeats_a_run_exactly() {
     let options = RunOptions::default();

@@ -273,6 +273,9 @@ impl Engine {
         for member in &members {
             self.start_promoted((lease, height), member, states.remove(&member.notice.number), now);
         }
+        // The others have ended, and the primary may have failed before it reported that.
+        let recorders = states.into_values().filter_map(|mut ended| ended.take_recorder());
+        self.channels.ended_recorders.extend(recorders);
         self.update_standby(now, |standby, context| {
             standby.groups.remove_unadopted(context, info.id)
         });

@@ -199,6 +199,7 @@ impl Fixture {
     pub fn advance_time(&mut self, duration: Duration) {
         let end = self.now + duration;
         while !self.is_paused {
+            self.engine.collect_recordings(self.now);
             self.exchange_messages();
             while !self.holds_compilations
                 && let Some(job) = self.engine.poll_compilation_job()

@@ -24,6 +24,7 @@ mod presence;
 mod probes;
 mod programs;
 mod reads;
+mod recordings;
 mod recovery;
 mod refusals;
 mod replays;

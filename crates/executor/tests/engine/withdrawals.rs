@@ -285,3 +285,22 @@ fn promoted_standby_withdraws_the_revoke_only_once_a_writer_has_arrived() {
     cluster.run_blocks(2);
     assert_eq!(cluster.executors[STANDBY].get_info(assignment).committed_sequence, Sequence(2));
 }
+
+/// Bug 430. The revoke's ending is in the copy, and its withdrawal in no entry of the stream.
+#[test]
+fn standby_that_was_copied_during_a_revoke_continues_after_its_withdrawal() {
+    let (mut cluster, assignment, _) = report_protected_match(15);
+    assert!(cluster.executors[PRIMARY].state.is_revoked(assignment.number));
+    cluster.change_group(PRIMARY, assignment, GroupAction::Detach);
+    let (_, mut writer, _) = cluster.reopen_writer(assignment);
+    cluster.advance_time(Duration::from_millis(100));
+    for _ in 0..20 {
+        cluster.executors[PRIMARY].send_requests(writer.connection, &[ExecutorRequest::Ping]);
+        cluster.run_blocks(1);
+    }
+    cluster.apply_put(PRIMARY, &mut writer, b"continued");
+    cluster.kill_executor(PRIMARY);
+    cluster.executors[STANDBY].credit = 400;
+    cluster.run_blocks(6);
+    assert_eq!(cluster.read_value().unwrap(), b"continued");
+}

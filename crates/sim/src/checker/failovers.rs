@@ -38,7 +38,7 @@ pub struct ExecutorFault {
 struct Protection {
     group: GroupInfo,
     executors: [ProcessIndex; 2],
-    /// When the first block without it was published.
+    /// When the first block without it was sealed.
     end_time: Time,
 }
 
@@ -174,7 +174,7 @@ impl FailoverHistory {
 
 impl Checker {
     /// `infos` are the delegations that were active before the latest block, as of that block.
-    pub(super) fn check_failovers(&mut self, now: Time, infos: &[DelegationInfo]) {
+    pub(super) fn check_failovers(&mut self, seal_time: Time, infos: &[DelegationInfo]) {
         for info in infos {
             let number = info.assignment.number;
             if let (Some(group), Some(standby)) = (info.group, &info.standby) {
@@ -185,7 +185,7 @@ impl Checker {
                 continue;
             }
             if let Some(protection) = self.failovers.protections.get_mut(&number) {
-                protection.end_time = protection.end_time.min(now);
+                protection.end_time = protection.end_time.min(seal_time);
             }
             if info.end.as_ref().is_some_and(|end| end.reason == EndReason::LeaseExpired) {
                 self.check_standby_has_expired(number);

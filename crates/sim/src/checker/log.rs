@@ -53,6 +53,10 @@ impl Checker {
         self.log.leaders.last_key_value().map(|(&term, &process)| (process, term))
     }
 
+    pub(super) fn get_last_seal_time(&self) -> Time {
+        self.log.last_seal_time.expect("a block has been published")
+    }
+
     pub fn get_seal_count(&self) -> usize {
         self.log.seal_times.len()
     }

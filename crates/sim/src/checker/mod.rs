@@ -146,7 +146,7 @@ impl Checker {
             self.check_requested_reverts(&infos, &transactions, counters);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.recordings.record_standbys(&infos, now);
-            self.check_failovers(now, &infos);
+            self.check_failovers(self.get_last_seal_time(), &infos);
             self.timers.check_block(&block);
             infos.iter().for_each(|info| self.check_end_cause(info));
             self.check_recoveries(&infos, &transactions, counters);

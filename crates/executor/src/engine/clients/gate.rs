@@ -31,7 +31,7 @@ impl Barrier {
         let mut gates = gates.iter().map(|(_, gate)| gate);
         gates
             .find(|gate| (gate.group, gate.term) == (self.group, self.term))
-            .is_none_or(|gate| self.batch <= gate.get_released_batch())
+            .is_none_or(|gate| gate.has_released(*self))
     }
 }
 
@@ -54,6 +54,8 @@ pub(in crate::engine) struct Gate {
     pub is_stalled: bool,
     /// The stream carries less than the members write, so they must slow down.
     pub is_congested: bool,
+    /// What the last sealed chunks of the members' recordings wait for.
+    pub recording_barrier: Option<Barrier>,
     is_holding: bool,
     /// The last batch that has ended, and the last that has an entry or an output.
     ended_batch: Batch,
@@ -71,6 +73,7 @@ impl Gate {
             standby: None,
             is_stalled: false,
             is_congested: false,
+            recording_barrier: None,
             is_holding: false,
             ended_batch: 0,
             used_batch: 0,
@@ -149,6 +152,10 @@ impl Gate {
             .filter_map(StreamBuffer::get_confirmed_batch)
             .min()
             .unwrap_or(Batch::MAX)
+    }
+
+    pub fn has_released(&self, barrier: Barrier) -> bool {
+        barrier.batch <= self.get_released_batch()
     }
 
     /// Returns what a checkpoint of a member's present state must wait for.

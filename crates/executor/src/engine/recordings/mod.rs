@@ -159,8 +159,11 @@ impl Engine {
         let gate = gate_index.map(|gate| &self.channels.gates[gate.into()]);
         recorder.term = gate.map_or(recorder.term, |gate| gate.term);
         match gate_index.zip(gate.and_then(|gate| gate.find_barrier())) {
-            Some((gate_index, barrier)) => (self.recordings.waiting.entry(gate_index).or_default())
-                .push_back((barrier, incarnation, recorder.get_end_index())),
+            Some((gate_index, barrier)) => {
+                self.channels.gates[gate_index.into()].recording_barrier = Some(barrier);
+                let queue = self.recordings.waiting.entry(gate_index).or_default();
+                queue.push_back((barrier, incarnation, recorder.get_end_index()));
+            }
             None => self.recordings.release_chunks(recorder, EntryIndex::MAX, now),
         }
     }

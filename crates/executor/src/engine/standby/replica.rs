@@ -38,6 +38,8 @@ pub(in crate::engine) struct ReplicaMember {
 
 impl ReplicaMember {
     pub fn new(mut state: MemberState, modules: &mut Modules, now: Time) -> Self {
+        // No entry of the stream undoes an ending, as the withdrawal of a revoke does.
+        state.machine.resume_applying();
         if state.has_update_log && state.update_log.is_none() {
             let log = state.update_log.insert(UpdateLog::new(&state.machine));
             state.subscribed_resets.drain(..).for_each(|reset| _ = log.record_subscription(reset));
@@ -58,7 +60,7 @@ impl ReplicaMember {
         self.state.update_log.as_mut()?.recorder.as_deref_mut()
     }
 
-    fn take_recorder(&mut self) -> Option<Recorder> {
+    pub fn take_recorder(&mut self) -> Option<Recorder> {
         self.state.update_log.as_mut()?.recorder.take().map(|recorder| *recorder)
     }
 

@@ -12,7 +12,7 @@ use super::SETUP_TIMEOUT_PERIODS;
 use super::coalescer::Coalescer;
 use super::flow_meter::FlowMeter;
 use super::monitor::{MAX_LAG_PERIODS, PeerMonitor};
-use crate::engine::clients::gate::Gate;
+use crate::engine::clients::gate::{Barrier, Gate};
 use crate::engine::clients::stream_buffer::StreamId;
 
 /// A stream with more unsent bytes is closed.
@@ -102,6 +102,8 @@ pub(super) struct Stream {
     coalescer: Coalescer,
     /// The end of the last member that was copied.
     pub copy_position: u64,
+    /// What the recorded entries that precede the copy wait for.
+    recording_barrier: Option<Barrier>,
     pub is_closed: bool,
     /// Counts from the receiver's first request to be detached.
     pub leaving_periods: Option<u32>,
@@ -123,6 +125,7 @@ impl Stream {
             meter: FlowMeter::new(),
             coalescer: Coalescer::default(),
             copy_position: 0,
+            recording_barrier: None,
             is_closed: false,
             leaving_periods: None,
             min_ping_id: None,
@@ -204,7 +207,11 @@ impl Stream {
             Phase::Synchronizing { position }
                 if buffer.get_acknowledged() >= position && is_ready =>
             {
-                self.phase = Phase::Synchronized;
+                // The receiver could commit those entries, so they must first enter the outbox.
+                self.recording_barrier = self.recording_barrier.or(gate.recording_barrier);
+                if self.recording_barrier.is_none_or(|barrier| gate.has_released(barrier)) {
+                    self.phase = Phase::Synchronized;
+                }
             }
             _ => {}
         }
