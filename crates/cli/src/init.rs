@@ -87,8 +87,8 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
         );
     }
     let heading = "the host list changes the chain's principals only through these commands:";
-    print_principal_commands(heading, &deployment.principal_edits);
-    Ok(())
+    print_principal_commands(heading, &deployment.principal_changes.edits);
+    deployment.principal_changes.record(directory)
 }
 
 /// Prints nothing if `edits` is empty.

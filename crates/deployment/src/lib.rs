@@ -31,7 +31,7 @@ use leasehold_config::{
 };
 use leasehold_protocol::{ChainId, Height, Parameters, Permission, Principal};
 pub use principal_log::{PrincipalEdit, PrincipalLog, remove_rights};
-pub use principals::diff_principals;
+pub use principals::{PrincipalChanges, diff_principals};
 
 const GENESIS_FILE: &str = "genesis.toml";
 const SIGNING_KEY_FILE: &str = "signing.key";
@@ -44,7 +44,7 @@ pub struct Deployment {
     /// Copies of `ca.pem` from before this run may not accept every host.
     pub has_new_constraints: bool,
     /// What an administrator must change on the running chain, which a host list cannot.
-    pub principal_edits: Vec<PrincipalEdit>,
+    pub principal_changes: PrincipalChanges,
     /// Directories in `nodes` that the host list no longer names. They are left as they are.
     pub unlisted_nodes: Vec<String>,
 }
@@ -79,13 +79,13 @@ pub fn generate_deployment(hosts: &HostList, directory: &Path) -> Result<Deploym
     }
     let (authority, node_ca_pem) = &authority::open_authorities(hosts, directory)?;
     let client_ca_pem = &format!("{node_ca_pem}{public_ca_pem}");
-    let principal_edits = principals::update_principals(hosts, directory, &genesis.principals)?;
+    let principal_changes = PrincipalChanges::compute(hosts, directory, &genesis.principals)?;
     Generator { hosts, directory, genesis, authority, node_ca_pem, client_ca_pem }.write_files()?;
     Ok(Deployment {
         chain_id: genesis.chain_id,
         is_new_chain,
         has_new_constraints: authority.has_new_constraints,
-        principal_edits,
+        principal_changes,
         unlisted_nodes: find_unlisted_nodes(hosts, directory)?,
     })
 }
@@ -105,10 +105,10 @@ pub fn list_restored_principals(
     trusted_names: &[String],
 ) -> Result<(Vec<Principal>, Vec<PrincipalEdit>)> {
     let genesis = open_deployment(hosts, directory)?;
-    principals::update_principals(hosts, directory, &genesis.principals)?;
+    let changes = PrincipalChanges::compute(hosts, directory, &genesis.principals)?;
     let listed = principals::open_keys(hosts, directory)?;
     let mut current = listed.clone();
-    let log = PrincipalLog::load(directory)?;
+    let log = PrincipalLog::load(directory)?.with_planned_edits(changes.edits);
     log.apply_edits(&mut current);
     for name in trusted_names {
         ensure!(

@@ -71,8 +71,9 @@ compare_with_hosts() {
 }
 
 print_permission_commands() {
-    # A backup has private records.
-    is_secret="-type f \( -name '*.key' -o -name 'backup-*' \)"
+    # Any file that is not known to be public may be a copy of a key. A backup has private records.
+    is_secret="-type f ! \( -name node.toml -o -name genesis.toml -o -name chain.toml -o -name $unit \
+        -o -name host -o -name urls -o -name ca.pem -o -name tls.pem -o -name 'import-*.bin' \)"
     printf '%s\n' "find $1 -type d -exec chmod 755 {} + -o $is_secret -exec chmod 600 {} + \\
             -o -type f -exec chmod 644 {} +
         find $1 \( $is_secret -o -name started \) -exec chown -hR $user: {} +"

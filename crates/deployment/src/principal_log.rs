@@ -98,9 +98,14 @@ impl PrincipalLog {
         self.save_with_entries(new_edits.iter().cloned().map(create_entry))
     }
 
-    pub(crate) fn save_with_planned_edits(&self, new_edits: &[PrincipalEdit]) -> Result<()> {
+    pub(crate) fn with_planned_edits(mut self, new_edits: Vec<PrincipalEdit>) -> Self {
         let create_entry = |edit| LoggedEdit { height: None, is_planned: true, edit };
-        self.save_with_entries(new_edits.iter().cloned().map(create_entry))
+        self.edits.extend(new_edits.into_iter().map(create_entry));
+        self
+    }
+
+    pub(crate) fn save(&self) -> Result<()> {
+        self.save_with_entries(std::iter::empty())
     }
 
     fn save_with_entries(&self, new_edits: impl Iterator<Item = LoggedEdit>) -> Result<()> {

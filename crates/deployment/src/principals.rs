@@ -84,29 +84,40 @@ pub fn open_keys(hosts: &HostList, directory: &Path) -> Result<Vec<Principal>> {
     list_principals(hosts, directory).into_iter().map(open_key).collect()
 }
 
-/// Records and returns how the host list's principals differ from those of the last call, or from
-/// `genesis_principals`. Only a new principal's key counts, because `key rotate` changes the others.
-pub fn update_principals(
-    hosts: &HostList,
-    directory: &Path,
-    genesis_principals: &[Principal],
-) -> Result<Vec<PrincipalEdit>> {
-    let mut previous = load_previous_principals(directory, genesis_principals)?;
-    previous.iter_mut().for_each(|principal| principal.keys.clear());
-    let mut principals = open_keys(hosts, directory)?;
-    for principal in &mut principals {
-        if previous.iter().any(|other| other.name == principal.name) {
-            principal.keys.clear();
+/// How the host list's principals differ from the last recorded ones, or from those of the genesis.
+/// Only a new principal's key counts, because `key rotate` changes the others.
+pub struct PrincipalChanges {
+    pub edits: Vec<PrincipalEdit>,
+    principals: Vec<Principal>,
+}
+
+impl PrincipalChanges {
+    pub(crate) fn compute(
+        hosts: &HostList,
+        directory: &Path,
+        genesis_principals: &[Principal],
+    ) -> Result<Self> {
+        let mut previous = load_previous_principals(directory, genesis_principals)?;
+        previous.iter_mut().for_each(|principal| principal.keys.clear());
+        let mut principals = open_keys(hosts, directory)?;
+        for principal in &mut principals {
+            if previous.iter().any(|other| other.name == principal.name) {
+                principal.keys.clear();
+            }
         }
+        let edits = diff_principals(&previous, &principals);
+        principals.iter_mut().for_each(|principal| principal.keys.clear());
+        Ok(Self { edits, principals })
     }
-    let edits = diff_principals(&previous, &principals);
-    if !edits.is_empty() {
-        PrincipalLog::load(directory)?.save_with_planned_edits(&edits)?;
+
+    /// No later run reports these edits, so they must have been printed or applied.
+    pub fn record(self, directory: &Path) -> Result<()> {
+        if !self.edits.is_empty() {
+            PrincipalLog::load(directory)?.with_planned_edits(self.edits).save()?;
+        }
+        let file = PrincipalsFile { version: CONFIG_VERSION, principals: self.principals };
+        Ok(save_durable_toml(&directory.join(PRINCIPALS_FILE), &file)?)
     }
-    principals.iter_mut().for_each(|principal| principal.keys.clear());
-    let file = PrincipalsFile { version: CONFIG_VERSION, principals };
-    save_durable_toml(&directory.join(PRINCIPALS_FILE), &file)?;
-    Ok(edits)
 }
 
 /// Returns the grants, and then the withdrawals, that turn `old` into `new`.

@@ -29,7 +29,7 @@ impl State {
     pub fn get_generation(&self) -> u32 {
         let header = &self.header;
         let last_number = header.last_outcome_cursor.max(header.last_delegation_number);
-        (header.height.0 / GENERATION_HEIGHTS).max(last_number / GENERATION_NUMBERS) as u32
+        header.height.get_generation().max((last_number / GENERATION_NUMBERS) as u32)
     }
 
     /// Moves the counters of this state, a backup, to the range of `generation`. Every deadline

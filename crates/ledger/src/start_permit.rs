@@ -8,7 +8,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use leasehold_config::{LAST_PRINCIPALS_FILE, LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
+use leasehold_config::{
+    GenesisFile, LAST_PRINCIPALS_FILE, LastPrincipals, LedgerConfig, PUBLIC_FILE_MODE,
+    write_durable_file,
+};
 
 use crate::NodeHandle;
 
@@ -33,9 +36,34 @@ pub fn permit_chain_start(config: &LedgerConfig) -> anyhow::Result<()> {
         !config.data_dir.join(LAST_PRINCIPALS_FILE).exists(),
         "the chain has started: {name} has its blocks"
     );
+    check_generation(config)?;
     let path = get_permit_path(config);
     write_durable_file(&path, &[], PUBLIC_FILE_MODE)
         .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// A volume keeps each chain's data in a directory with the chain's ID. It thus shows a restore
+/// that an old copy of the deployment lacks.
+fn check_generation(config: &LedgerConfig) -> anyhow::Result<()> {
+    let GenesisFile { chain_id, generation, .. } = config.load_genesis()?;
+    let Some(volume) = config.data_dir.parent() else { return Ok(()) };
+    for entry in fs::read_dir(volume)? {
+        let entry = entry?;
+        if let Ok(other_id) = entry.file_name().to_string_lossy().parse()
+            && chain_id.has_common_ancestor(other_id)
+            && let Ok(last) = LastPrincipals::load(&entry.path().join(LAST_PRINCIPALS_FILE))
+        {
+            ensure!(
+                last.height.get_generation() < generation,
+                "{} has height {} of chain {other_id}, so chain {chain_id} of generation \
+                 {generation} would repeat numbers. Use the latest copy of the deployment, or \
+                 repeat `leasehold restore`, which takes the next generation",
+                config.name,
+                last.height
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Returns if the voter gets a permit that it can use, for which it must start again. Removes the

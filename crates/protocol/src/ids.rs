@@ -169,6 +169,14 @@ define_position! {
     /// The position of a block in the chain. Genesis is 0.
     Height
 }
+
+impl Height {
+    /// Each restore starts a generation, which has its own range of heights.
+    pub fn get_generation(self) -> u32 {
+        (self.0 / crate::limits::GENERATION_HEIGHTS) as u32
+    }
+}
+
 define_position! {
     /// The number of transactions applied to a delegation and its predecessors.
     Sequence

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use leasehold_config::{LedgerConfig, Profile};
 use leasehold_deployment::{
-    HostList, diff_principals, generate_deployment, list_restored_principals,
+    Deployment, HostList, diff_principals, generate_deployment, list_restored_principals,
     load_principal_copies, read_generation, restore_genesis,
 };
 use leasehold_ledger_state::State;
@@ -237,11 +237,20 @@ pub fn restore_backup(arguments: RestoreArguments) -> Result<()> {
     (state.replace_principals(&principals)).with_context(|| {
         format!("cannot restore with the principals of {}", directory.display())
     })?;
-    let generation = read_generation(directory)?.max(state.get_generation()).saturating_add(1);
+    // The deployment may be an old copy, which lacks the latest restore.
+    let copied_generation = copies.latest.map_or(0, |(_, copy)| copy.height.get_generation());
+    let last_generation = read_generation(directory)?.max(copied_generation);
+    if last_generation > state.get_generation() {
+        print_line!(
+            "warning: the backup precedes an earlier restore, and has nothing that was written since"
+        );
+    }
+    let generation = last_generation.max(state.get_generation()).saturating_add(1);
     state.start_generation(generation)?;
     let edits = diff_principals(&principals, &backup_principals);
     restore_genesis(directory, (&arguments.file, state.get_chain_id()), principals, generation)?;
-    let chain_id = generate_deployment(&hosts, directory)?.chain_id;
+    let Deployment { chain_id, principal_changes, .. } = generate_deployment(&hosts, directory)?;
+    principal_changes.record(directory)?;
     print_line!("restored height {height} with state hash {hash} as chain {chain_id}");
     let heading = "these commands would give the chain the backup's keys and permissions:";
     print_principal_commands(heading, &edits);
