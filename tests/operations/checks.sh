@@ -44,9 +44,9 @@ check_load() {
     jq --compact-output .measured report.json
 }
 
-# $1 is the file name of their profiles.
+# $1 is the file name of their profiles, and $2 is optionally this directory in another release's source.
 start_clients() {
-    node "$(dirname "${BASH_SOURCE[0]}")/clients.mjs" "$1" &>clients.log &
+    node "${2:-$(dirname "${BASH_SOURCE[0]}")}/clients.mjs" "$1" &>clients.log &
     clients_pid=$!
 }
 

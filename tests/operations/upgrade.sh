@@ -1,24 +1,43 @@
 #!/usr/bin/env bash
-# Deploys the previous release, and follows the upgrade sections of docs/guides/operations.md to this one and
-# to the next, while delegations hold uncommitted transactions. Archives and a relay join for the
-# second upgrade. Needs root, iproute2, curl, jq and the built TypeScript SDK.
+# Deploys the first release, and follows the upgrade sections of docs/guides/operations.md to this one while
+# delegations hold uncommitted transactions. Archives and a relay then join, and the cluster moves to the previous
+# release and back, beside that release's TypeScript SDK and sink. Needs root, iproute2, curl, jq and PostgreSQL.
 #
-# Usage: upgrade.sh PREVIOUS_BINARY BINARY NEXT_BINARY
+# Usage: upgrade.sh FIRST_BINARY PREVIOUS_RELEASE_DIRECTORY BINARY
 set -euo pipefail
 
 # shellcheck source=tests/operations/guide.sh
 source "$(dirname "$0")/guide.sh"
 enter_namespaces "$(realpath "$1")" "$(realpath "$2")" "$(realpath "$3")"
-old_binary=$1 new_binary=$2 next_binary=$3
+old_binary=$1 previous_directory=$2 previous_binary=$2/debug/leasehold new_binary=$3
 as_game=(--profile deployment/profiles/game/profile.toml)
 
 use_binary() { cp --remove-destination "$1" bin/leasehold; }
+
+# shellcheck source=scripts/find-postgres
+source "$drill_directory/../../scripts/find-postgres"
+database_url=postgres://sink@127.0.0.1/postgres
+
+start_sink() {
+    # The server refuses to run as root. The mount ends with the script.
+    mount -t tmpfs -o uid=65534,mode=700 database /mnt
+    local as_nobody=(env --chdir /mnt LC_ALL=C setpriv --reuid 65534 --regid 65534 --clear-groups)
+    "${as_nobody[@]}" initdb --username=sink --auth=trust --no-sync data >postgres.log
+    "${as_nobody[@]}" postgres -D data -k /mnt -c dynamic_shared_memory_type=mmap &>>postgres.log &
+    wait_until 30 psql "$database_url" -c ''
+    "$previous_binary" sink postgres --url "$database_url" --prefix wallet/feed/ &>sink.log &
+}
+
+is_mirror_current() {
+    diff <(leasehold list wallet/feed/ --limit 100000 --json | jq -r '.records[].key') \
+        <(psql "$database_url" -Atc "SELECT convert_from(key, 'UTF8') FROM leasehold_records ORDER BY key")
+}
 
 use_binary "$old_binary"
 for host in ledger-{1..5} game-a; do
     start_host "$host.example.net"
 done
-# The second executor shares a host with a voter, and the previous release has no archives or relays.
+# The second executor shares a host with a voter, and the first release has no archives or relays.
 extract_code toml "Set up" | sed -E 's/game-b/ledger-1/; /^\[\[(archive|relay)\]\]$/,+2d' >hosts.toml
 leasehold init
 mapfile -t nodes < <(ls deployment/nodes)
@@ -68,11 +87,14 @@ leasehold init
 deployment/manage install archive-{1,2} relay-1
 deployment/manage wait archive-{1,2} relay-1
 deployment/manage restart "${nodes[@]}"
-start_clients profile.toml
+use_binary "$previous_binary"
+follow_section "Upgrade"
+start_clients profile.toml "$previous_directory/source/tests/operations"
+start_sink
 
 number=$(leasehold delegate match/9 --name match/9 --interval 60s --duration 1h --json "${as_game[@]}" | jq .number)
 leasehold apply "$number" --put match/9=applied "${as_game[@]}"
-use_binary "$next_binary"
+use_binary "$new_binary"
 expect_failure "lack version 7: ledger-1, " leasehold upgrade finalize
 follow_section "Upgrade"
 leasehold upgrade status --json | jq -e '.active_version == 6 and all(.nodes[]; .max_version == 7)'
@@ -81,8 +103,9 @@ leasehold upgrade status --json | jq -e '.active_version == 7'
 leasehold upgrade status --json | jq -e '[.nodes[].name] | contains(["archive-1", "archive-2", "relay-1"])'
 leasehold status --json | jq -e '.relays[0].spectator_count == 1'
 check_clients
-use_binary "$new_binary"
+wait_until 30 is_mirror_current
+use_binary "$previous_binary"
 expect_failure "active version is 7" deployment/manage upgrade
 number=$(leasehold delegations --json "${as_game[@]}" | jq '.delegations[] | select(.state == "active") | .number')
 leasehold undelegate "$number" --expect match/9=applied "${as_game[@]}" >/dev/null
-echo "== [$SECONDS s] The rolling upgrade rolled nothing back, and the installed client works"
+echo "== [$SECONDS s] The rolling upgrade rolled nothing back, and the installed clients work"

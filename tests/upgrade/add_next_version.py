@@ -26,15 +26,16 @@ def append_member(file_name, declaration, member):
 
 
 def raise_versions():
-    append_member("protocol/src/block.rs", "enum BlockVersion", "Seven = 7")
-    replace_text("protocol/src/block.rs", "Self::Six;", "Self::Seven;")
-    replace_text("protocol/src/block.rs", r"Self::Six\]", "Self::Six, Self::Seven]")
+    append_member("protocol/src/block.rs", "enum BlockVersion", "Eight = 8")
+    replace_text("protocol/src/block.rs", "Self::Seven;", "Self::Eight;")
+    replace_text("protocol/src/block.rs", r"Self::Seven\]", "Self::Seven, Self::Eight]")
+    replace_text("protocol/src/version.rs", "min: 6, max: BlockVersion", "min: 7, max: BlockVersion")
     replace_text("protocol/src/wire/mod.rs", "const WIRE_VERSION: u16 = 5", "const WIRE_VERSION: u16 = 6")
 
 
 def add_rule_and_table():
     """Each block stores its height in a new table, and sends each lease a new event."""
-    append_member("ledger-state/src/rules.rs", "\ndefine_rules", "announces_blocks: Seven")
+    append_member("ledger-state/src/rules.rs", "\ndefine_rules", "announces_blocks: Eight")
     insert_before("ledger-state/src/tables/mod.rs", "pub upgrades:", "pub last_height: crate::store::ByteMap,")
     insert_before(
         "ledger-state/src/execute/mod.rs",

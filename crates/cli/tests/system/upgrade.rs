@@ -1,6 +1,7 @@
-//! A cluster under load moves to the next release, one node at a time: P7.
+//! A cluster under load moves from the previous release to this one, or from this to the next, one
+//! node at a time: P7.
 //!
-//! `scripts/build-upgrade-releases` builds that release. This process is the installed client.
+//! `scripts/build-upgrade-releases` builds those releases. This process is the client.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -18,7 +19,6 @@ use tokio::task::block_in_place;
 
 use crate::support::*;
 
-const OLD_VERSION: u8 = VersionRange::SUPPORTED.max;
 const REPLICA: NodeId = NodeId::Ledger(5);
 const LAST_EXECUTOR: NodeId = NodeId::Executor(2);
 
@@ -26,6 +26,9 @@ struct Operator<'a> {
     system: &'a System,
     /// The link through which each node starts.
     installed_binary: &'a Path,
+    old_binary: &'a Path,
+    /// The greatest version that `old_binary` supports.
+    old_version: u8,
     matches: [Matches; 2],
 }
 
@@ -41,7 +44,7 @@ impl Operator<'_> {
 
     /// Returns the active version, and the greatest version of each node.
     fn read_versions(&self) -> Result<(Value, BTreeMap<String, Value>)> {
-        let output = self.run_upgrade_command(BINARY.as_ref(), &["status", "--json"]);
+        let output = self.run_upgrade_command(self.old_binary, &["status", "--json"]);
         let status: Value = serde_json::from_str(&output.map_err(anyhow::Error::msg)?)?;
         let nodes = status["nodes"].as_array().context("the status has no nodes")?.iter();
         let nodes = nodes.map(|node| (node["name"].to_string(), node["max_version"].clone()));
@@ -101,7 +104,7 @@ impl Operator<'_> {
     }
 
     async fn wait_for_refusal(&self, next_binary: &Path, names: &str) -> Result<()> {
-        let expected = format!("these nodes lack version {}: {names}\n", OLD_VERSION + 1);
+        let expected = format!("these nodes lack version {}: {names}\n", self.old_version + 1);
         let probe = async || {
             let message = self.run_upgrade_command(next_binary, &["finalize"]).unwrap_err();
             ensure!(message.ends_with(&expected), "{message}");
@@ -113,12 +116,13 @@ impl Operator<'_> {
     /// Requires that the old release fails as the stopped `node`, and names both versions.
     fn check_old_release_fails(&self, node: NodeId) -> Result<()> {
         let arguments = &self.system.get_node(node).command[1..];
-        let output = Command::new("timeout").args(["45", BINARY]).args(arguments).output()?;
+        let output =
+            Command::new("timeout").arg("45").arg(self.old_binary).args(arguments).output()?;
         let log = String::from_utf8([output.stdout, output.stderr].concat())?;
         let error = log.lines().rfind(|line| line.starts_with("error: ")).context(log.clone())?;
         let versions = [
-            format!("active version is {}", OLD_VERSION + 1),
-            format!("supports version {OLD_VERSION}"),
+            format!("active version is {}", self.old_version + 1),
+            format!("{}: install a release", self.old_version),
         ];
         ensure!(versions.iter().all(|text| error.contains(text)), "{node}: {error}");
         ensure!(output.status.code() == Some(1), "{node}: {}", output.status);
@@ -132,13 +136,13 @@ fn read_files(directory: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
 }
 
 async fn upgrade_cluster(operator: &Operator<'_>, next_binary: &Path) -> Result<()> {
-    let system = operator.system;
+    let &Operator { system, old_binary, old_version, .. } = operator;
     let nodes = Vec::from_iter(system.list_ledgers().chain(system.list_executors()));
-    for (binary, max_version) in [(next_binary, OLD_VERSION + 1), (BINARY.as_ref(), OLD_VERSION)] {
+    for (binary, max_version) in [(next_binary, old_version + 1), (old_binary, old_version)] {
         for &node in &nodes {
             operator.install_binary(node, binary).await?;
         }
-        operator.wait_for_versions(OLD_VERSION, max_version).await?;
+        operator.wait_for_versions(old_version, max_version).await?;
     }
     // This time the executors precede the ledger nodes.
     let (first_voter, last_nodes) = (NodeId::Ledger(0), [REPLICA, LAST_EXECUTOR]);
@@ -151,21 +155,24 @@ async fn upgrade_cluster(operator: &Operator<'_>, next_binary: &Path) -> Result<
     operator.install_binary(LAST_EXECUTOR, next_binary).await?;
     operator.wait_for_refusal(next_binary, "ledger-1 (not connected)").await?;
     operator.install_binary(first_voter, next_binary).await?;
-    operator.wait_for_versions(OLD_VERSION, OLD_VERSION + 1).await?;
+    operator.wait_for_versions(old_version, old_version + 1).await?;
 
     // The leader's next block, 400 ms after the one with the finalization, is the activating one.
     let leader = system.find_leader(TIMEOUT)?;
     let follower = *nodes.iter().find(|&&node| node != leader).expect("there are five voters");
-    system.create_client("admin")?.finalize_upgrade(OLD_VERSION + 1).await?;
+    system.create_client("admin")?.finalize_upgrade(old_version + 1).await?;
     tokio::time::sleep(Duration::from_millis(rand::random_range(300..450))).await;
     system.kill_nodes(&[leader, follower])?;
     operator.check_clients().await?;
     for node in [leader, follower] {
         operator.install_binary(node, next_binary).await?;
     }
-    operator.wait_for_versions(OLD_VERSION + 1, OLD_VERSION + 1).await?;
+    operator.wait_for_versions(old_version + 1, old_version + 1).await?;
     let output = operator.run_upgrade_command(next_binary, &["finalize"]);
-    assert_eq!(output, Ok(format!("the active version is {}\n", OLD_VERSION + 1)));
+    assert_eq!(output, Ok(format!("the active version is {}\n", old_version + 1)));
+    if old_binary != BINARY {
+        return Ok(());
+    }
     let has_record = |node| system.read_log_tail(node, usize::MAX).contains("of the next version");
     let probe = async || Ok(system.list_executors().any(has_record).then_some(()));
     wait_until("the next version's standby record", probe).await
@@ -174,7 +181,7 @@ async fn upgrade_cluster(operator: &Operator<'_>, next_binary: &Path) -> Result<
 async fn check_old_release_is_refused(operator: &Operator<'_>, next_binary: &Path) -> Result<()> {
     let (system, voter) = (operator.system, NodeId::Ledger(2));
     let arguments = ["status", "--require-supported"];
-    ensure!(operator.run_upgrade_command(BINARY.as_ref(), &arguments).is_err());
+    ensure!(operator.run_upgrade_command(operator.old_binary, &arguments).is_err());
     ensure!(operator.run_upgrade_command(next_binary, &arguments).is_ok());
 
     operator.stop_node(voter)?;
@@ -205,12 +212,23 @@ async fn check_only_moves(system: &System, mut number: DelegationNumber) -> Resu
 }
 
 #[test]
+#[ignore = "scripts/test-upgrades runs it with the previous release"]
+fn upgrades_from_the_previous_release_under_load() {
+    let previous_binary = PathBuf::from(std::env::var_os("LEASEHOLD_PREVIOUS_BINARY").unwrap());
+    check_upgrade(&previous_binary, VersionRange::SUPPORTED.min, BINARY.as_ref());
+}
+
+#[test]
 #[ignore = "scripts/test-upgrades runs it with the next release"]
 fn upgrades_goes_back_and_finalizes_under_load() {
     let next_binary = PathBuf::from(std::env::var_os("LEASEHOLD_NEXT_BINARY").unwrap());
+    check_upgrade(BINARY.as_ref(), VersionRange::SUPPORTED.max, &next_binary);
+}
+
+fn check_upgrade(old_binary: &Path, old_version: u8, next_binary: &Path) {
     let directory = tempfile::tempdir().unwrap();
     let installed_binary = &directory.path().join("leasehold");
-    std::os::unix::fs::symlink(BINARY, installed_binary).unwrap();
+    std::os::unix::fs::symlink(old_binary, installed_binary).unwrap();
     run_system_for(
         Duration::from_secs(300),
         |options| {
@@ -226,9 +244,9 @@ fn upgrades_goes_back_and_finalizes_under_load() {
                 Matches::start(&system.client, protected).await?,
                 Matches::start(&system.client, MatchOptions::default()).await?,
             ];
-            let operator = Operator { system, installed_binary, matches };
-            upgrade_cluster(&operator, &next_binary).await?;
-            check_old_release_is_refused(&operator, &next_binary).await?;
+            let operator = Operator { system, installed_binary, old_binary, old_version, matches };
+            upgrade_cluster(&operator, next_binary).await?;
+            check_old_release_is_refused(&operator, next_binary).await?;
             let [protected, unprotected] = operator.matches;
             protected.stop_without_reverts().await?;
             for game in unprotected.stop().await? {
