@@ -105,7 +105,17 @@ impl PrincipalChanges {
                 principal.keys.clear();
             }
         }
-        let edits = diff_principals(&previous, &principals);
+        let mut edits = diff_principals(&previous, &principals);
+        // A later host with a removed one's name must not revive its key. The edit is separate,
+        // because it fails if the key has been withdrawn already.
+        for Principal { name, .. } in previous {
+            let path = directory.join("nodes").join(&name).join(SIGNING_KEY_FILE);
+            if principals.iter().all(|other| other.name != name) && path.try_exists()? {
+                let (keys, permissions) =
+                    (vec![load_signing_key(&path)?.get_public_key()], Vec::new());
+                edits.push(PrincipalEdit::Withdraw(Principal { name, keys, permissions }));
+            }
+        }
         principals.iter_mut().for_each(|principal| principal.keys.clear());
         Ok(Self { edits, principals })
     }

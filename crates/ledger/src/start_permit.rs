@@ -4,7 +4,7 @@
 //! file in the data directory, so a voter that loses its disk loses the permit too.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -12,6 +12,7 @@ use leasehold_config::{
     GenesisFile, LAST_PRINCIPALS_FILE, LastPrincipals, LedgerConfig, PUBLIC_FILE_MODE,
     write_durable_file,
 };
+use leasehold_protocol::ChainId;
 
 use crate::NodeHandle;
 
@@ -36,7 +37,8 @@ pub fn permit_chain_start(config: &LedgerConfig) -> anyhow::Result<()> {
         !config.data_dir.join(LAST_PRINCIPALS_FILE).exists(),
         "the chain has started: {name} has its blocks"
     );
-    check_generation(config)?;
+    let GenesisFile { chain_id, generation, .. } = config.load_genesis()?;
+    check_generation(&config.data_dir, chain_id, generation)?;
     let path = get_permit_path(config);
     write_durable_file(&path, &[], PUBLIC_FILE_MODE)
         .with_context(|| format!("cannot create {}", path.display()))
@@ -44,9 +46,12 @@ pub fn permit_chain_start(config: &LedgerConfig) -> anyhow::Result<()> {
 
 /// A volume keeps each chain's data in a directory with the chain's ID. It thus shows a restore
 /// that an old copy of the deployment lacks.
-fn check_generation(config: &LedgerConfig) -> anyhow::Result<()> {
-    let GenesisFile { chain_id, generation, .. } = config.load_genesis()?;
-    let Some(volume) = config.data_dir.parent() else { return Ok(()) };
+fn check_generation(
+    data_directory: &Path,
+    chain_id: ChainId,
+    generation: u32,
+) -> anyhow::Result<()> {
+    let Some(volume) = data_directory.parent() else { return Ok(()) };
     for entry in fs::read_dir(volume)? {
         let entry = entry?;
         if let Ok(other_id) = entry.file_name().to_string_lossy().parse()
@@ -58,7 +63,7 @@ fn check_generation(config: &LedgerConfig) -> anyhow::Result<()> {
                 "{} has height {} of chain {other_id}, so chain {chain_id} of generation \
                  {generation} would repeat numbers. Use the latest copy of the deployment, or \
                  repeat `leasehold restore`, which takes the next generation",
-                config.name,
+                volume.display(),
                 last.height
             );
         }
@@ -84,4 +89,24 @@ pub(crate) async fn wait_for_permit(node: &NodeHandle, had_permit: bool) {
         }
     }
     std::future::pending().await
+}
+
+#[test]
+fn refuses_a_generation_that_the_volume_has_had() {
+    let volume = tempfile::tempdir().unwrap();
+    let lost_id = ChainId([1; 8]);
+    let lost_directory = volume.path().join(lost_id.to_string());
+    fs::create_dir(&lost_directory).unwrap();
+    let height = leasehold_protocol::Height(2 * leasehold_protocol::limits::GENERATION_HEIGHTS + 5);
+    LastPrincipals::new(height, Vec::new())
+        .save(&lost_directory.join(LAST_PRINCIPALS_FILE))
+        .unwrap();
+    let check_chain = |id: ChainId, generation| {
+        check_generation(&volume.path().join(id.to_string()), id, generation)
+    };
+    let unrelated_id = ChainId([2; 8]);
+    let restored_id = lost_id.derive_restored_id(unrelated_id);
+    assert!(check_chain(restored_id, 2).unwrap_err().to_string().contains("would repeat"));
+    check_chain(restored_id, 3).unwrap();
+    check_chain(unrelated_id, 0).unwrap();
 }

@@ -386,3 +386,31 @@ fn releases_nothing_after_a_switch_without_the_marker_until_the_detachment() {
     game.assert_continues();
     assert_eq!(game.get_executors(), (STANDBY, None));
 }
+
+/// Bug 484.
+#[test]
+fn drains_by_a_switch_although_either_executor_stalls_at_the_start() {
+    for (drained, stalled) in [(PRIMARY, STANDBY), (STANDBY, PRIMARY)] {
+        let (mut cluster, assignment, _) = start_match(3);
+        cluster.executors[stalled].is_paused = true;
+        cluster.advance_time(Duration::from_millis(350));
+        cluster.executors[drained].engine.start_drain();
+        cluster.run_blocks(1);
+        cluster.executors[stalled].is_paused = false;
+        cluster.run_blocks(10);
+        assert_eq!(cluster.executors[0].get_info(assignment).end, None, "{drained} drains");
+        assert!(cluster.executors[drained].engine.is_drained());
+    }
+}
+
+#[test]
+fn moves_a_match_without_a_standby_after_one_failed_attempt_to_attach_one() {
+    let (mut cluster, assignment, _) = start_match(3);
+    cluster.blocked_links.extend([(PRIMARY, STANDBY), (PRIMARY, 2)]);
+    cluster.executors[STANDBY].is_paused = true;
+    cluster.run_blocks(3);
+    cluster.executors[PRIMARY].engine.start_drain();
+    cluster.run_blocks(8);
+    let end = cluster.executors[0].get_info(assignment).end;
+    assert_eq!(end.map(|end| (end.reason, end.is_reverted)), Some((EndReason::Moved, false)));
+}

@@ -52,6 +52,8 @@ pub(super) struct Group {
     /// The same for a better location of the present standby, and the attempts to reach one.
     relocation_wait_periods: u32,
     relocation_count: u32,
+    /// The last query found no candidate, or one failed during a drain. A drain then moves the members.
+    pub lacks_candidate: bool,
     pub plan: SwitchPlan,
     writer_probe: Option<WriterProbe>,
     /// This executor cannot serve or commit the group, so the present standby is asked to take over.
@@ -75,6 +77,7 @@ impl Group {
             query_wait_periods: 0,
             relocation_wait_periods: RELOCATION_INTERVAL_PERIODS,
             relocation_count: 0,
+            lacks_candidate: false,
             plan: SwitchPlan::default(),
             writer_probe: None,
             is_handing_over: false,
@@ -163,8 +166,10 @@ impl Group {
     }
 
     fn needs_candidate(&self, is_draining: bool) -> bool {
+        // A drain that finds no standby attaches one, because a switch does not pause the members.
+        let is_useful = !is_draining || !(self.members.is_empty() || self.lacks_candidate);
         self.is_settled()
-            && self.standby.as_ref().map_or(!is_draining, |it| it.leaving_periods.is_some())
+            && self.standby.as_ref().map_or(is_useful, |it| it.leaving_periods.is_some())
     }
 
     /// Returns the rank of the standby's location, if a better one should be sought.
@@ -202,7 +207,7 @@ impl Group {
                 self.start_attempt(context, receiver.clone(), candidates, connections)
             }
             (None, Some(leaving)) => leaving.leaving_periods = Some(MAX_LEAVING_PERIODS),
-            (None, None) => {}
+            (None, None) => self.lacks_candidate = true,
         }
     }
 
@@ -273,6 +278,7 @@ impl Group {
             && let Some(candidate) = self.candidate.as_ref().filter(|it| it.has_candidate_failed())
         {
             candidates.record_failure(candidate.receiver.id, context.now);
+            self.lacks_candidate |= context.is_draining;
             self.cancel_attempt(context);
         }
         // Writers reach both executors of a broken link. The primary then keeps the group, because
@@ -339,6 +345,7 @@ impl Group {
         (self.info, self.request, self.query, self.query_wait_periods) =
             (info, Request::None, None, 0);
         self.is_handing_over &= self.standby.is_some();
+        self.lacks_candidate &= self.standby.is_none();
         if self.standby.as_ref().is_none_or(|it| context.rank_location(&it.receiver) == 0) {
             self.relocation_count = 0;
         }

@@ -121,7 +121,8 @@ impl Groups {
         let drain_height = self.switches.drain_height;
         let will_switch = |group: &&Group| {
             drain_height.is_none_or(|start| height < start + MAX_DRAIN_BLOCKS)
-                && group.iterate_streams().next().is_some()
+                && (group.iterate_streams().next().is_some()
+                    || !(group.lacks_candidate || self.lost.has_members(group.info.id)))
                 && group.plan.request_count < MAX_REQUESTS
         };
         self.groups.values().filter(will_switch).map(|group| group.gate).collect()

@@ -1,0 +1,6 @@
+# Bug 490: a new host with a removed one's name gave the old machine's key `execute` again
+
+- **Found by** the independent test of the operator's tools.
+- **Cause.** For a removed host, `init` printed only the withdrawal of the permission. The key stayed with the principal.
+- **Fix.** It also prints the withdrawal of the key, which the node's directory still has at that time.
+- **Test.** `access/readded-executor-revives-old-key`.
