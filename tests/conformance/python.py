@@ -179,6 +179,15 @@ class Adapter:
             case ["apply", *operations]:
                 self.last_applied[game] = await game.apply(build_transaction(operations))
                 return [self.last_applied[game].sequence]
+            case ["increment", key, count]:
+                remaining = int(count)
+                while remaining > 0:
+                    value = (game.state.get_integer(key) + 1).to_bytes(8, "little")
+                    try:
+                        await game.apply(Transaction().put(key, value))
+                        remaining -= 1
+                    except leasehold.RolledBackError:
+                        game.acknowledge_rollback()
             case ["call", text]:
                 return [(await game.call(text)).reply.decode()]
             case ["add_keys", keys, *operations]:

@@ -126,6 +126,18 @@ const HANDLE_COMMANDS = {
     handle.applied = await handle.game.apply(buildTransaction(operations));
     return [handle.applied.sequence];
   },
+  async increment({ game }, key, count) {
+    for (let remaining = Number(count); remaining > 0;) {
+      const value = BigUint64Array.of(game.state.getInteger(key) + 1n);
+      try {
+        await game.apply(new Transaction().put(key, new Uint8Array(value.buffer)));
+        remaining--;
+      } catch (error) {
+        if (error.code !== "rolled_back") throw error;
+        game.acknowledgeRollback();
+      }
+    }
+  },
   call: async ({ game }, input) => [Buffer.from((await game.call(input)).reply).toString()],
   add_keys: ({ game }, keys, ...operations) =>
     game.addKeys(keys.split(","), { transaction: buildTransaction(operations) }),

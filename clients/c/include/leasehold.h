@@ -140,6 +140,9 @@ extern "C" {
 // Returns the error of the last function that failed on this thread, until the next one fails.
 const struct LeaseholdValue *leasehold_get_last_error(void);
 
+// Removes that error, and returns it for the caller to free. It is the null value if it has been taken.
+struct LeaseholdValue *leasehold_take_last_error(void);
+
 // Releases the slots of the client's handles and closes its connections. Its delegations stay
 // active. No other thread may be using it. It does not wait for the network: a thread abandons the
 // matches of its cancelled `delegate` calls afterwards, which `leasehold_wait_for_freed_clients` awaits.
@@ -162,6 +165,14 @@ const struct LeaseholdEvent *leasehold_call(const struct LeaseholdClient *client
                                             const char *method,
                                             struct LeaseholdValue *input,
                                             uint32_t timeout_ms);
+
+// As `leasehold_call` with a timeout of 0, but the thread's last event stays valid, so a finalizer
+// may call it while that is being read. Returns a map with the `result` or the `error`, which the
+// caller frees.
+struct LeaseholdValue *leasehold_call_reentrant(const struct LeaseholdClient *client,
+                                                uint64_t target,
+                                                const char *method,
+                                                struct LeaseholdValue *input);
 
 // Cancels call `id`, or frees the handle or the stream that it created. A cancelled request may
 // still take effect. A freed handle releases its slot, and leaves its delegation active.

@@ -128,7 +128,7 @@ public sealed class Client(ClientOptions options) : IDisposable
 
     /// <summary>An iterator runs only from its first iteration, which would skip the blocks until then.</summary>
     private Task<ulong> GetStartHeightAsync(ulong? afterHeight, CancellationToken cancellation) =>
-        afterHeight is { } height ? Task.FromResult(height) : GetHeightAsync(cancellation);
+        afterHeight is { } height ? Task.FromResult(height) : CallAsync<ulong>("get_watch_start", null, cancellation);
 
     private async IAsyncEnumerable<WatchBlock> IterateBlocks(Fields filter, Task<ulong> startHeight, [EnumeratorCancellation] CancellationToken cancellation)
     {
@@ -144,6 +144,7 @@ public sealed class Client(ClientOptions options) : IDisposable
     {
         var input = (handleOptions ?? new()).ToFields();
         input[field] = subject;
+        if (method == "join") input["read_only"] = handleOptions?.IsReadOnly;
         var handle = new Delegation(driver);
         await driver.CallAsync<ulong>(Driver.ClientTarget, method, input, cancellation, handle).ConfigureAwait(false);
         return handle;

@@ -12,13 +12,19 @@ public sealed class Delegation : IDisposable
     private readonly PendingTransactions pending = new();
     private readonly EventQueue events = new();
     private readonly TaskCompletionSource<LeaseholdException> closed = Driver.CreateSource<LeaseholdException>();
+    /// <summary>That of the last notice, to which updates apply.</summary>
+    private State noticeState = null!;
+    /// <summary>A replay is restoring <see cref="State"/>, which stays until the updates reach it.</summary>
+    private bool isReplaying;
+    /// <summary>The reverted delegations of the last acknowledged rollback and of the last notice, which can follow it.</summary>
+    private ulong acknowledgedRollback, notifiedRollback;
 
     internal Delegation(Driver driver) => this.driver = driver;
 
     internal ulong Id { get; set; }
 
     /// <summary>The number of the delegation that the handle is on. A successor changes it.</summary>
-    public ulong Number => State.Delegation;
+    public ulong Number => noticeState.Delegation;
 
     /// <summary>The state at the last open or rollback. A subscribed handle keeps it current, ahead of the events.</summary>
     public State State { get; private set; } = null!;
@@ -90,7 +96,17 @@ public sealed class Delegation : IDisposable
     /// Returns the state of the rollback that makes the handle refuse transactions, and accepts them again.
     /// The refusal keeps transactions that were computed from lost state off the successor.
     /// </summary>
-    public State? AcknowledgeRollback() => driver.Call(Id, "acknowledge_rollback") is Fields state ? new State(state) : null;
+    public State? AcknowledgeRollback()
+    {
+        lock (driver.Gate)
+        {
+            if (driver.Call(Id, "acknowledge_rollback") is not Fields fields) return null;
+            var state = new State(fields);
+            acknowledgedRollback = fields.Get<ulong>("reverted_delegation");
+            if (acknowledgedRollback > notifiedRollback) State = state;
+            return state;
+        }
+    }
 
     /// <summary>Resumes the delegation if it has ended. Fails with <c>resume_conflict</c> if its records changed.</summary>
     public Task<State> ResumeAsync(CancellationToken cancellation = default) => CallForStateAsync("resume", cancellation);
@@ -143,7 +159,7 @@ public sealed class Delegation : IDisposable
     {
         if (nativeEvent.Kind == EventKind.Applied) pending.MarkApplied(nativeEvent);
         else if (nativeEvent.Kind == EventKind.Committed) pending.MarkCommitted(nativeEvent);
-        else if (nativeEvent.Kind == EventKind.Failed) pending.MarkFailed(nativeEvent.First, nativeEvent.Last, new LeaseholdException(value!));
+        else if (nativeEvent.Kind == EventKind.Failed) MarkFailed(nativeEvent, new LeaseholdException(value!));
         else if (value!.Get<string>("type") == "closed") MarkClosed(new LeaseholdException(value.Get<Fields>("reason")));
         else if (ApplyNotice(value) is { } handleEvent) events.AddEvent(handleEvent);
     }
@@ -160,15 +176,35 @@ public sealed class Delegation : IDisposable
 
     internal void DropUpdates() => events.DropUpdates();
 
+    private void MarkFailed(in NativeEvent nativeEvent, LeaseholdException error)
+    {
+        // A task can continue before the rollback's notice.
+        if (error.KeptState is { } state)
+        {
+            isReplaying = false;
+            SetState(state);
+        }
+        pending.MarkFailed(nativeEvent.First, nativeEvent.Last, error);
+    }
+
+    private void SetState(State state)
+    {
+        noticeState = state;
+        isReplaying = isReplaying && state.Sequence < State.Sequence;
+        if (!isReplaying && acknowledgedRollback <= notifiedRollback) State = state;
+    }
+
     private HandleEvent? ApplyNotice(Fields notice)
     {
         var type = notice.Get<string>("type");
         if (type == "replied") pending.SetReply(notice.Get<ulong>("number"), notice.Get<byte[]>("value"));
-        if (notice.Get<Fields?>("state") is { } state) State = new State(state);
+        if (type == "replayed") isReplaying = true;
+        if (type == "rolled_back") (notifiedRollback, isReplaying) = (notice.Get<ulong>("reverted_delegation"), false);
+        if (notice.Get<Fields?>("state") is { } state) SetState(new State(state));
         return type switch
         {
-            "opened" => new OpenedEvent(State),
-            "rolled_back" => new RolledBackEvent(State),
+            "opened" => new OpenedEvent(noticeState),
+            "rolled_back" => new RolledBackEvent(noticeState),
             "updates_dropped" or "state_replaced" => new UpdatesDroppedEvent(),
             "update" => ApplyUpdate(notice),
             "connection" => new ConnectionEvent(ConnectionState = Enum.Parse<ConnectionState>(notice.Get<string>("connection_state"), ignoreCase: true)),
@@ -191,13 +227,27 @@ public sealed class Delegation : IDisposable
     private UpdateEvent ApplyUpdate(Fields notice)
     {
         var writtenKeys = new List<string>();
-        State = new State(State, notice, writtenKeys);
+        SetState(new State(noticeState, notice, writtenKeys));
         IReadOnlyList<string> changedKeys = notice.Get<object?>("keys") == null ? writtenKeys : notice.GetList<string>("changed_keys");
-        return new UpdateEvent(State, changedKeys, (int?)notice.Get<ulong?>("writer"));
+        return new UpdateEvent(noticeState, changedKeys, (int?)notice.Get<ulong?>("writer"));
     }
 
-    private async Task<State> CallForStateAsync(string method, CancellationToken cancellation) =>
-        new(await driver.CallAsync<Fields>(Id, method, null, cancellation).ConfigureAwait(false));
+    /// <summary>Repeats the call if a rollback has outdated its result before the task continues.</summary>
+    private async Task<State> CallForStateAsync(string method, CancellationToken cancellation)
+    {
+        while (true)
+        {
+            var previous = GetLastRollback();
+            var state = new State(await driver.CallAsync<Fields>(Id, method, null, cancellation).ConfigureAwait(false));
+            var last = GetLastRollback();
+            if (last == previous || last < state.Delegation) return state;
+        }
+    }
+
+    private ulong GetLastRollback()
+    {
+        lock (driver.Gate) return Math.Max(acknowledgedRollback, notifiedRollback);
+    }
 
     private async Task<Committed> CommitAsync(Transaction transaction, byte[]? result, CancellationToken cancellation)
     {
@@ -214,8 +264,22 @@ public sealed class Delegation : IDisposable
         }
         catch (LeaseholdException error)
         {
-            return Task.FromException<Applied>(error);
+            // These refusals change nothing about the handle, so they need not wait for its events.
+            var isImmediate = error.Code is "overloaded" or "invalid" or "too_large" or "malformed";
+            return isImmediate ? Task.FromException<Applied>(error) : ReportRefusalAsync(error);
         }
+    }
+
+    /// <summary>Fails once <see cref="State"/> has the events that led to the error.</summary>
+    private async Task<Applied> ReportRefusalAsync(LeaseholdException error)
+    {
+        try
+        {
+            // The refusal of this call follows those events.
+            await driver.CallAsync<object?>(Driver.ClientTarget, "", null, default).ConfigureAwait(false);
+        }
+        catch (Exception barrierError) when (barrierError is LeaseholdException or ObjectDisposedException) { }
+        throw error;
     }
 
     /// <summary>netstandard2.1 has no <c>Task.WaitAsync</c>.</summary>

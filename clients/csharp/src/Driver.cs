@@ -116,14 +116,19 @@ internal sealed class Driver : IDisposable
         }
     }
 
-    private unsafe void CancelCall(ulong id)
+    private void CancelCall(ulong id)
     {
         lock (Gate)
         {
-            // The event thread may have polled the handle already, whose fees would then stay paid.
-            if (!isDisposed && handles.ContainsKey(id)) leasehold_call(client, id, "disown", IntPtr.Zero, 0);
+            if (!isDisposed) DisownHandle(id);
             Release(id);
         }
+    }
+
+    /// <summary>For a handle that reaches no caller. The event thread may have polled it already, and its fees would then stay paid.</summary>
+    private unsafe void DisownHandle(ulong id)
+    {
+        if (handles.ContainsKey(id)) leasehold_call(client, id, "disown", IntPtr.Zero, 0);
     }
 
     public void Dispose()
@@ -187,6 +192,14 @@ internal sealed class Driver : IDisposable
             // Unread updates may be what fills the heap, and the application may wait for a task instead of reading them.
             if (error is OutOfMemoryException)
                 lock (Gate) foreach (var entry in handles) entry.Value.DropUpdates();
+            lock (Gate)
+            {
+                foreach (var id in calls.Keys)
+                {
+                    DisownHandle(id);
+                    leasehold_release(client, id);
+                }
+            }
             // A stack trace needs much memory.
             var cause = error is OutOfMemoryException ? error.Message : error.ToString();
             FailPendingWork(LeaseholdException.Create("outcome_unknown", $"the client failed with an internal error: {cause}"));
@@ -206,14 +219,17 @@ internal sealed class Driver : IDisposable
         }
         else if (calls.TryGetValue(nativeEvent.Id, out var call))
         {
-            if (nativeEvent.Kind == EventKind.Result) call.TrySetResult(value);
-            else
+            // A call on this thread replaces the native event.
+            var id = nativeEvent.Id;
+            if (nativeEvent.Kind == EventKind.Error)
             {
-                handles.Remove(nativeEvent.Id);
+                handles.Remove(id);
                 call.TrySetException(new LeaseholdException((Fields)value!));
             }
+            // The call is cancelled, and the client may be disposed before CancelCall runs.
+            else if (!call.TrySetResult(value)) DisownHandle(id);
             // Last, so that FailPendingWork finds the call after a failed allocation.
-            calls.Remove(nativeEvent.Id);
+            calls.Remove(id);
         }
     }
 }

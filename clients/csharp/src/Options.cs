@@ -58,8 +58,8 @@ public sealed class ClientOptions
 
 public class HandleOptions
 {
-    /// <summary>The writer slot, 0 by default. A token names its own.</summary>
-    public int? Slot { get; set; }
+    /// <summary>The writer slot, 0 by default. Setting it to null means <see cref="IsReadOnly"/>. A token names its own.</summary>
+    public int? Slot { get; set; } = 0;
 
     /// <summary>Opens no writer slot, and so fences nobody.</summary>
     public bool IsReadOnly { get; set; }
@@ -91,7 +91,7 @@ public class HandleOptions
     internal virtual Fields ToFields() => new()
     {
         ["slot"] = Slot,
-        ["read_only"] = IsReadOnly,
+        ["read_only"] = IsReadOnly || Slot == null,
         ["subscribe"] = Subscribe,
         ["auto_resume"] = AutoResume,
         ["auto_revoke"] = AutoRevoke,

@@ -69,6 +69,8 @@ internal static unsafe class Values
             foreach (var (field, item) in fields)
                 if (item != null) leasehold_set_field(map, field, CreateValue(item, field));
         }),
+        // Their order differs between processes, and a repeated request must equal the first. A HashSet's is that of insertion.
+        ISet<string> keys and not (HashSet<string> or SortedSet<string>) => CreateValue(keys.OrderBy(key => key, StringComparer.Ordinal), name),
         IEnumerable items => FillContainer(leasehold_create_list(), list =>
         {
             foreach (var item in items) leasehold_append_item(list, CreateValue(item, name));

@@ -191,6 +191,42 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         self.assertLess(len(events) * 60_000, 65 << 20)
         self.assertEqual(events[-1], UpdatesDroppedEvent())
 
+    async def test_a_refusal_follows_the_updates_that_preceded_it(self):
+        game = await self.delegate_key(subscribe=True)
+
+        async def finish_match():
+            async with Client(profile) as client:
+                other = await client.attach(self.key, slot=1)
+                for _ in range(200):
+                    other.apply(Transaction().add(self.key, 1))
+                await other.finish()
+                await asyncio.sleep(1)
+
+        # This blocks the loop until the handle has closed.
+        thread = threading.Thread(target=asyncio.run, args=[finish_match()])
+        thread.start()
+        thread.join()
+        with self.assertRaises(leasehold.EndedError):
+            await game.apply(Transaction().add(self.key, 1))
+        self.assertEqual(game.state.get_integer(self.key), 200)
+
+    async def test_a_nested_call_leaves_the_event_that_is_being_read(self):
+        game = await self.delegate_key(transaction=Transaction().put(self.key, b"a\xff"))
+        get_length = leasehold._native.get_length
+        is_nested = False
+
+        def interrupt_read(value):
+            nonlocal is_nested
+            if not is_nested:
+                is_nested = True
+                game.issue_observer_token()
+                is_nested = False
+            return get_length(value)
+
+        with mock.patch.object(leasehold._native, "get_length", interrupt_read):
+            states = await asyncio.gather(*(game.read() for _ in range(50)))
+        self.assertEqual({state.get_text(self.key) for state in states}, {"a\ufffd"})
+
     async def test_token_rules_limit_a_player(self):
         unit, wallet, pool = (f"{self.key}/{name}" for name in ("unit", "wallet", "pool"))
         setup = Transaction().put(unit, "abcd").add(wallet, 5)

@@ -159,7 +159,7 @@ export class Client {
     afterHeight?: number,
   ): AsyncGenerator<WatchBlock> {
     // A generator runs only from its first iteration, which would skip the blocks until then.
-    const startHeight = Promise.resolve(afterHeight ?? this.getHeight());
+    const startHeight = Promise.resolve(afterHeight ?? this.#call<number>("get_watch_start"));
     startHeight.catch(() => undefined);
     return this.#iterateBlocks(filter, startHeight);
   }

@@ -39,7 +39,7 @@ export class Delegation {
 
   /** The state at the last open or rollback. A subscribed handle keeps it current. */
   get state(): State {
-    return this.#handle.state;
+    return this.#handle.replayedState ?? this.#handle.state;
   }
 
   get connectionState(): ConnectionState {

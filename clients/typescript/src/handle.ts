@@ -71,6 +71,8 @@ export class Handle implements HandleListener {
   /** The core reports both before the handle opens. */
   assignment!: Assignment;
   state!: State;
+  /** The state that a replay is restoring. The application keeps it until the updates reach it. */
+  replayedState?: State;
   connectionState: ConnectionState = "connected";
   standby: string | null = null;
   readonly connectedSlots = new Set<number>();
@@ -137,7 +139,8 @@ export class Handle implements HandleListener {
       case "opened":
       case "rolled_back":
       case "state_replaced":
-        this.state = new State(notice.state);
+        this.#setState(new State(notice.state));
+        if (notice.type === "rolled_back") this.replayedState = undefined;
         this.#emitEvent({ type: notice.type, state: this.state });
         break;
       case "connection":
@@ -154,7 +157,7 @@ export class Handle implements HandleListener {
         break;
       case "update": {
         const [state, changedKeys] = this.state.applyChanges(notice);
-        this.state = state;
+        this.#setState(state);
         this.#emitEvent({ type: "update", state, changedKeys, writer: notice.writer });
         break;
       }
@@ -165,6 +168,7 @@ export class Handle implements HandleListener {
       }
       case "replayed": {
         const { first, last, delegation } = notice;
+        this.replayedState ??= this.state;
         const numbers = [...this.#pending.keys()].filter((key) => key >= first && key <= last);
         this.#emitEvent({ type: "replayed", count: numbers.length, delegation });
         break;
@@ -186,6 +190,11 @@ export class Handle implements HandleListener {
       this.#rejectTransaction(number, new LeaseholdError("outcome_unknown", message));
     this.closed.resolve(reason);
     this.#emitEvent({ type: "closed", reason });
+  }
+
+  #setState(state: State): void {
+    this.state = state;
+    if (state.sequence >= (this.replayedState?.sequence ?? 0)) this.replayedState = undefined;
   }
 
   #rejectTransaction(number: number, error: Error): void {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Body, ChainId, Height, NodeIndex, Placement, Query, Recipients, SigningKey, SlotGeneration,
-    SlotIndex, Time, WatchFilter,
+    Body, ChainId, DelegationNumber, Height, NodeIndex, Placement, Query, Recipients, SigningKey,
+    SlotGeneration, SlotIndex, Time, WatchFilter,
 };
 use slotmap::SlotMap;
 
@@ -261,6 +261,17 @@ impl Core {
         })
     }
 
+    /// Starts a query whose answer has a height that precedes the writes that follow this call.
+    pub fn query_watch_start(&mut self, now: Time, options: RequestOptions) -> RequestId {
+        self.context.ledger.observe_application_read(now, Pool::Ledger);
+        self.use_ledger(now, |ledger, environment| {
+            let (query, read) = (Query::Parameters, ReadOptions::default());
+            let id = ledger.start_query(environment, query, None, read, options);
+            ledger.mark_watch_start(now, id);
+            id
+        })
+    }
+
     pub fn stop_watch(&mut self, request: RequestId) {
         self.context.ledger.stop_watch(&mut self.context.environment, request);
     }
@@ -353,6 +364,11 @@ impl Core {
 
     pub fn acknowledge_rollback(&mut self, id: HandleId) -> Option<Arc<Rollback>> {
         self.handles.get_mut(id)?.acknowledge_rollback()
+    }
+
+    /// Returns the `delegation` of the handle's last rollback, or 0. Each rollback raises it.
+    pub fn get_last_rolled_back(&self, id: HandleId) -> DelegationNumber {
+        self.handles.get(id).map_or(DelegationNumber(0), Handle::get_last_rolled_back)
     }
 
     /// Resumes the delegation whenever it is resumable, until it reports [`CallResult::Resumed`].

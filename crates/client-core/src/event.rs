@@ -32,7 +32,8 @@ pub enum Event {
     /// The executor granted a channel, for the first time or after a lost connection. The state
     /// precedes any replay on that channel.
     Opened(Arc<State>),
-    /// The `count` transactions from `first` on were applied; a replayed one is reported again.
+    /// The `count` transactions from `first` on were applied; a replayed one is reported again. A
+    /// subscriber that can continue has their updates first, so it may follow a successor's `Opened`.
     Applied {
         first: TransactionNumber,
         count: u32,

@@ -8,14 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use leasehold_protocol::limits::RECEIPT_RETENTION_BLOCKS;
 use leasehold_protocol::wire::RequestId;
 use leasehold_protocol::{
-    Answer, Body, ChainId, Continuation, DelegationInfo, DelegationNumber, Effect, Height, Query,
-    Receipt, SigningKey, Time, TransactionId, UNREACHABLE_REPORT_INTERVAL, UnreachableReport,
+    Answer, Body, ChainId, Continuation, DelegationInfo, DelegationNumber, Effect, Height,
+    PrincipalId, Query, Receipt, SigningKey, Time, TransactionId, UNREACHABLE_REPORT_INTERVAL,
+    UnreachableReport,
 };
 
 use crate::context::Context;
 use crate::delegate_queue::DelegateRequest;
+use crate::ledger::LONG_VALIDITY_BLOCKS;
 use crate::{Error, HandleId, ReadOptions, Reply, RequestOptions, Result, SortedMap};
 
 /// The time in which the caller can repeat its call, and get the same delegation.
@@ -48,18 +51,26 @@ impl SharedClaims {
 enum Subject {
     /// The request at `index` of a transaction whose outcome is unknown.
     Request { transaction: TransactionId, valid_until_height: Height, index: usize },
+    /// Its receipt may have expired, so the name has to be looked up, which needs the owner's ID.
+    Name { owner: Option<PrincipalId>, valid_until_height: Height },
+    /// The name's first delegation, which the request has created if it started in its validity.
+    Origin { number: DelegationNumber, valid_until_height: Height },
     /// The latest known delegation of the lineage.
     Delegation(DelegationNumber),
 }
 
 struct Orphan {
     key: Arc<SigningKey>,
+    /// Empty if the subject was a delegation from the start.
+    name: String,
     subject: Subject,
     /// The query or the transaction that is in flight.
     request: Option<RequestId>,
     poll_at: Time,
     report_at: Time,
     report_count: u8,
+    /// Present once the delegation is known to be resumable after a failure.
+    close_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -86,19 +97,21 @@ impl Orphans {
     }
 
     pub fn add_delegation(&mut self, now: Time, key: &Arc<SigningKey>, number: DelegationNumber) {
-        self.add_subject(now, key, Subject::Delegation(number));
+        self.add_subject(now, key, "", Subject::Delegation(number));
     }
 
-    fn add_subject(&mut self, now: Time, key: &Arc<SigningKey>, subject: Subject) {
+    fn add_subject(&mut self, now: Time, key: &Arc<SigningKey>, name: &str, subject: Subject) {
         let (key, poll_at) = (key.clone(), now + REPETITION_TIME);
         let report_at = poll_at;
         self.orphans.push(Orphan {
             key,
+            name: name.to_owned(),
             subject,
             request: None,
             poll_at,
             report_at,
             report_count: 0,
+            close_at: None,
         });
     }
 
@@ -122,7 +135,8 @@ impl Orphans {
                 }
                 _ => None,
             };
-            subject.inspect(|&subject| self.add_subject(now, &request.key, subject));
+            let DelegateRequest { key, delegate, .. } = request;
+            subject.inspect(|&subject| self.add_subject(now, key, &delegate.name, subject));
         }
     }
 
@@ -156,7 +170,13 @@ impl Orphans {
             if orphan.request.is_none() && environment.now >= orphan.poll_at {
                 let query = match orphan.subject {
                     Subject::Request { transaction, .. } => Query::Receipt(transaction),
-                    Subject::Delegation(number) => {
+                    Subject::Name { owner: None, .. } => {
+                        Query::Principals(Some(orphan.key.get_public_key()))
+                    }
+                    Subject::Name { owner: Some(owner), .. } => {
+                        Query::DelegationByName { owner, name: orphan.name.clone() }
+                    }
+                    Subject::Origin { number, .. } | Subject::Delegation(number) => {
                         Query::Delegations { numbers: vec![number], with_keys: false }
                     }
                 };
@@ -195,6 +215,12 @@ impl Orphans {
             Ok(Reply::Answer(height, Answer::Receipt(receipt))) => {
                 orphan.handle_receipt(*height, receipt.as_ref())
             }
+            Ok(Reply::Answer(_, Answer::Principals(principals))) => {
+                if let Subject::Name { owner, .. } = &mut orphan.subject {
+                    *owner = principals.first().map(|principal| principal.id);
+                }
+                !principals.is_empty()
+            }
             Ok(Reply::Answer(_, Answer::Delegations(infos))) => {
                 matches!(&infos[..], [Some(info)] if !is_claimed && orphan.handle_info(context, info))
             }
@@ -215,12 +241,33 @@ impl Orphans {
 impl Orphan {
     fn handle_receipt(&mut self, height: Height, receipt: Option<&Receipt>) -> bool {
         let Subject::Request { valid_until_height, index, .. } = self.subject else { return false };
-        let Some(receipt) = receipt else { return height < valid_until_height };
+        let Some(receipt) = receipt else {
+            let may_have_expired =
+                height + LONG_VALIDITY_BLOCKS >= valid_until_height + RECEIPT_RETENTION_BLOCKS;
+            if may_have_expired {
+                self.subject = Subject::Name { owner: None, valid_until_height };
+            }
+            return may_have_expired || height < valid_until_height;
+        };
         let created = receipt.result.as_ref().ok().and_then(|effect| find_created(effect, index));
         created.inspect(|&number| self.subject = Subject::Delegation(number)).is_some()
     }
 
     fn handle_info(&mut self, context: &mut Context, info: &DelegationInfo) -> bool {
+        match self.subject {
+            Subject::Name { valid_until_height, .. } => {
+                self.subject =
+                    Subject::Origin { number: info.assignment.origin, valid_until_height };
+                return true;
+            }
+            Subject::Origin { number, valid_until_height } => {
+                self.subject = Subject::Delegation(number);
+                let start_height = info.assignment.start_height;
+                return (start_height..=start_height + LONG_VALIDITY_BLOCKS)
+                    .contains(&valid_until_height);
+            }
+            _ => {}
+        }
         let (Context { environment, ledger, .. }, numbers) =
             (context, vec![info.assignment.number]);
         let (now, is_revoked) = (environment.now, info.revoke_height.is_some());
@@ -236,10 +283,17 @@ impl Orphan {
             Some(Continuation::Recoverable) => return true,
             Some(Continuation::Successor(successor) | Continuation::Recovered(successor)) => {
                 (self.subject, self.report_at) = (Subject::Delegation(successor.number), now);
+                self.close_at = None;
                 return true;
             }
-            // After any other end, a repetition of the call can still resume the match.
             Some(Continuation::Resumable) if is_revoked && self.report_count > 0 => {
+                Body::Close(numbers)
+            }
+            Some(Continuation::Resumable) if !is_revoked => {
+                // A repetition of the call may have played without a commit, and can still resume.
+                if now < *self.close_at.get_or_insert(now + REPETITION_TIME) {
+                    return true;
+                }
                 Body::Close(numbers)
             }
             _ => return false,

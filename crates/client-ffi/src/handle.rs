@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use leasehold_client::protocol::RecordIndex;
+use leasehold_client::protocol::{DelegationNumber, RecordIndex};
 use leasehold_client::{
-    self as client, ConnectionState, Delegation, Error, Result, State, TransactionBuffer,
+    self as client, ConnectionState, Delegation, Error, Result, Rollback, State, TransactionBuffer,
     TransactionNumber, Update,
 };
 use rustc_hash::FxHashMap;
@@ -24,8 +24,17 @@ pub struct Handle {
     state: Option<Arc<State>>,
     /// The session has to start that read.
     needs_read: bool,
+    /// Updates were lost, and a state with them is expected.
+    is_stale: bool,
     /// An update's values are one buffer, which other languages convert faster than a list.
     packs_updates: bool,
+    /// The acknowledgements and commits whose updates were dropped. They wait for that read.
+    deferred_events: VecDeque<Event>,
+    /// The `delegation` of the last rollback that was translated.
+    last_rolled_back: Option<DelegationNumber>,
+    /// A rollback that the application has acknowledged before its notice. The states of the notices
+    /// in between are older than the one that the application has.
+    early_rollback: Option<Arc<Rollback>>,
 }
 
 impl Handle {
@@ -53,8 +62,44 @@ impl Handle {
         }
     }
 
+    /// Returns the kept state, or null.
+    pub fn acknowledge_rollback(&mut self) -> Value {
+        let rollback = self.delegation.as_ref().and_then(Delegation::acknowledge_rollback);
+        let Some(rollback) = rollback else { return Value::Null };
+        let value = rollback.state.to_value();
+        let reverted_delegation = rollback.delegation;
+        self.early_rollback =
+            (Some(reverted_delegation) > self.last_rolled_back).then_some(rollback);
+        value.with_fields(map! { reverted_delegation })
+    }
+
     /// Appends the ABI's events for `event` to `output`. `id` is the handle's.
     pub fn translate_event(&mut self, id: u64, event: client::Event, output: &mut VecDeque<Event>) {
+        use client::Event::*;
+        let is_outcome = matches!(event, Applied { .. } | Committed { .. });
+        if is_outcome && self.is_stale {
+            let mut deferred_events = std::mem::take(&mut self.deferred_events);
+            self.append_events(id, event, &mut deferred_events);
+            self.deferred_events = deferred_events;
+            return;
+        }
+        // No state will follow, or the next one replaces that of the deferred transactions.
+        if matches!(
+            event,
+            RolledBack { .. } | Closed(_) | Connection(ConnectionState::Disconnected)
+        ) || matches!(&event, Rejected { error, .. } if error.get_code() == "rolled_back")
+        {
+            self.is_stale = false;
+            output.append(&mut self.deferred_events);
+        }
+        self.append_events(id, event, output);
+        if self.is_stale && self.state.is_some() {
+            self.is_stale = false;
+            output.append(&mut self.deferred_events);
+        }
+    }
+
+    fn append_events(&mut self, id: u64, event: client::Event, output: &mut VecDeque<Event>) {
         let create_failure = |first, last, error: &Error| Event {
             first,
             last,
@@ -91,7 +136,11 @@ impl Handle {
             }
             client::Event::RolledBack { first, last, rollback } => {
                 (self.state, self.needs_read) = (Some(Arc::new(rollback.state.clone())), false);
-                let notice = map! { type: "rolled_back", state: rollback.state };
+                let reverted_delegation = rollback.delegation;
+                self.last_rolled_back = Some(reverted_delegation);
+                self.early_rollback.take_if(|early| early.delegation <= reverted_delegation);
+                let state = &self.early_rollback.as_ref().unwrap_or(&rollback).state;
+                let notice = map! { type: "rolled_back", state, reverted_delegation };
                 if first <= last {
                     output.push_back(create_failure(first, last, &Error::RolledBack(rollback)));
                 }
@@ -104,7 +153,8 @@ impl Handle {
                 map! { type: "failed_over", previous_executor, executor }
             }
             client::Event::Opened(state) => {
-                let state = &*self.state.insert(state);
+                let state = &**self.state.insert(state);
+                let state = self.early_rollback.as_ref().map_or(state, |early| &early.state);
                 let notice = map! { type: "opened", state };
                 if !std::mem::take(&mut self.needs_read) {
                     notice
@@ -113,7 +163,13 @@ impl Handle {
                     map! { type: "state_replaced", state }
                 }
             }
-            client::Event::Snapshot(state) if self.state.is_none() => {
+            client::Event::Update(_) if self.early_rollback.is_some() && self.state.is_some() => {
+                self.state = None;
+                map! { type: "updates_dropped" }
+            }
+            client::Event::Snapshot(state)
+                if self.state.is_none() && self.early_rollback.is_none() =>
+            {
                 map! { type: "state_replaced", state: &*self.state.insert(state) }
             }
             client::Event::Snapshot(_) => return,
@@ -148,7 +204,16 @@ impl Handle {
                 };
                 map! { type: "connection", connection_state: state }
             }
-            client::Event::Ended(delegation) => map! { type: "ended", delegation },
+            client::Event::Ended(delegation) => {
+                let notice = map! { type: "ended", delegation };
+                if !self.is_stale {
+                    notice
+                } else {
+                    // The read that would replace the state needs an active delegation.
+                    output.push_back(Event::with_value(EventKind::Notice, id, notice));
+                    map! { type: "updates_dropped" }
+                }
+            }
             client::Event::Closed(reason) => map! { type: "closed", reason: &*reason },
         };
         output.push_back(Event::with_value(EventKind::Notice, id, notice));
@@ -161,7 +226,7 @@ impl Handle {
     }
 
     fn discard_state(&mut self) {
-        (self.state, self.needs_read) = (None, true);
+        (self.state, self.needs_read, self.is_stale) = (None, true, true);
     }
 
     /// Returns the notice, which has the whole values of the written records, so that
@@ -199,4 +264,80 @@ pub fn pack_written_values(state: &State, update: &Update) -> Vec<u8> {
         changes.extend_from_slice(value.unwrap_or_default());
     }
     changes
+}
+
+#[cfg(test)]
+mod tests {
+    use leasehold_client::protocol::{KeyList, Sequence};
+
+    use super::*;
+
+    fn create_state(sequence: u64) -> State {
+        State {
+            delegation: DelegationNumber(1),
+            sequence: Sequence(sequence),
+            is_committed: false,
+            keys: KeyList::default(),
+            key_table: Default::default(),
+            values: Default::default(),
+            versions: Vec::new(),
+        }
+    }
+
+    /// Returns the type of each notice, and the kind of any other event.
+    fn translate_events(handle: &mut Handle, events: Vec<client::Event>) -> Vec<String> {
+        let mut output = VecDeque::new();
+        events.into_iter().for_each(|event| handle.translate_event(1, event, &mut output));
+        let describe_event = |event: Event| match event.value.as_deref() {
+            Some(Value::Map(fields)) => {
+                String::from_utf8_lossy(fields[0].1.get_bytes().unwrap()).into_owned()
+            }
+            _ => format!("{:?}", event.kind),
+        };
+        output.into_iter().map(describe_event).collect()
+    }
+
+    fn open_subscriber() -> Handle {
+        let mut handle = Handle::new(false);
+        translate_events(&mut handle, vec![client::Event::Opened(create_state(0).into())]);
+        handle
+    }
+
+    #[test]
+    fn defers_an_acknowledgement_until_the_state_has_its_dropped_update() {
+        let applied = client::Event::Applied {
+            first: 1,
+            count: 1,
+            delegation: DelegationNumber(1),
+            last_sequence: Sequence(1),
+            is_sequence_exact: true,
+        };
+        let snapshot = client::Event::Snapshot(create_state(1).into());
+        let events = vec![client::Event::UpdatesDropped, applied.clone(), snapshot, applied];
+        let expected = ["updates_dropped", "state_replaced", "Applied", "Applied"];
+        assert_eq!(translate_events(&mut open_subscriber(), events), expected);
+    }
+
+    #[test]
+    fn drops_the_updates_that_precede_an_acknowledged_rollback() {
+        let rollback =
+            Arc::new(Rollback { delegation: DelegationNumber(1), state: create_state(0) });
+        let mut handle = Handle { early_rollback: Some(rollback.clone()), ..open_subscriber() };
+        let create_update = |sequence| {
+            client::Event::Update(Update {
+                sequence: Sequence(sequence),
+                writer: None,
+                tick: None,
+                addition: None,
+                original_keys: KeyList::default(),
+                delta: Default::default(),
+            })
+        };
+        let rolled_back = client::Event::RolledBack { first: 1, last: 0, rollback };
+        let events = vec![create_update(1), create_update(2), rolled_back, create_update(1)];
+        assert_eq!(
+            translate_events(&mut handle, events),
+            ["updates_dropped", "rolled_back", "update"]
+        );
+    }
 }

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, Waker};
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use leasehold_client::protocol::DelegationNumber;
 use leasehold_client::{
     Client, Error, EventStream, Result, TaggedEvent, TransactionBuffer, TransactionNumber,
 };
@@ -18,10 +19,20 @@ use crate::calls::{self, Call, ItemStream, Output};
 use crate::create_invalid_error;
 use crate::event::{Event, EventKind};
 use crate::handle::Handle;
-use crate::value::Value;
+use crate::value::{ToValue, Value};
 
 /// The target of the calls that address no handle or stream. No call has this ID.
 const CLIENT_TARGET: u64 = 0;
+
+/// A call of `read` or `resume` whose result the application has not received.
+struct StateCall {
+    target: u64,
+    method: &'static str,
+    /// The handle's last rollback at the start of the call.
+    rolled_back: DelegationNumber,
+    /// That of the result.
+    delegation: Option<DelegationNumber>,
+}
 
 pub struct Session {
     client: Client,
@@ -38,6 +49,7 @@ pub struct Session {
     stream_calls: SortedMap<u64, u64>,
     /// For each stream, the results of cancelled calls. They precede its other items.
     unread_items: FxHashMap<u64, VecDeque<Event>>,
+    state_calls: FxHashMap<u64, StateCall>,
     event_stream: EventStream,
     /// They precede `events`. Each is translated when it is due, because an update's notice has whole
     /// values, and so can be thousands of times larger.
@@ -67,6 +79,7 @@ impl Session {
             streams: FxHashMap::default(),
             stream_calls: SortedMap::default(),
             unread_items: FxHashMap::default(),
+            state_calls: FxHashMap::default(),
             untranslated_events: VecDeque::new(),
             translated_events: VecDeque::new(),
             results: Vec::new(),
@@ -104,7 +117,11 @@ impl Session {
     /// Runs the call up to its first wait, so calls and transactions take effect in order.
     pub fn start_call(&mut self, target: u64, method: &str, input: Value) -> u64 {
         self.last_id += 1;
-        let id = self.last_id;
+        self.run_call(self.last_id, target, method, input);
+        self.last_id
+    }
+
+    fn run_call(&mut self, id: u64, target: u64, method: &str, input: Value) {
         match self.create_call(id, target, method, input) {
             Ok(mut call) => {
                 if self.streams.contains_key(&target) {
@@ -112,14 +129,12 @@ impl Session {
                 }
                 if let Some(item) = self.unread_items.get_mut(&target).and_then(VecDeque::pop_front)
                 {
-                    self.push_result(id, item);
-                    return id;
+                    return self.push_result(id, item);
                 }
                 // `FuturesUnordered` can return before it has polled a new future.
                 if let Poll::Ready(output) = call.poll_unpin(&mut Context::from_waker(&self.waker))
                 {
-                    self.complete_call(id, output);
-                    return id;
+                    return self.complete_call(id, output);
                 }
                 let (call, canceller) = abortable(call);
                 self.cancellers.insert(id, canceller);
@@ -128,7 +143,6 @@ impl Session {
             }
             Err(error) => self.complete_call(id, Err(error)),
         }
-        id
     }
 
     fn create_call(&mut self, id: u64, target: u64, method: &str, input: Value) -> Result<Call> {
@@ -147,8 +161,20 @@ impl Session {
         } else if let Some(stream) = self.streams.get(&target) {
             calls::create_stream_call(stream.clone(), method)
         } else {
-            let delegation = self.handles.get(&target).and_then(|handle| handle.delegation.clone());
-            let delegation = delegation.ok_or_else(|| create_target_error(target))?;
+            let handle =
+                self.handles.get_mut(&target).ok_or_else(|| create_target_error(target))?;
+            let delegation =
+                handle.delegation.clone().ok_or_else(|| create_target_error(target))?;
+            if method == "acknowledge_rollback" {
+                arguments.check_empty()?;
+                let output = Output::Value(handle.acknowledge_rollback());
+                return Ok(Box::pin(std::future::ready(Ok(output))));
+            }
+            if let Some(method) = ["read", "resume"].into_iter().find(|&name| name == method) {
+                let rolled_back = delegation.get_last_rolled_back();
+                let call = StateCall { target, method, rolled_back, delegation: None };
+                self.state_calls.insert(id, call);
+            }
             calls::create_handle_call(delegation, method, arguments)?
         };
         let call = call.ok_or_else(|| {
@@ -167,6 +193,7 @@ impl Session {
         }
         self.streams.remove(&id);
         self.unread_items.remove(&id);
+        self.state_calls.remove(&id);
         self.requeue_item(id);
         self.results.retain(|event| event.id != id);
         self.reserved_calls.retain(|&call| call != id);
@@ -244,23 +271,40 @@ impl Session {
     /// Returns the next event. A result follows every event that the handles had by then, so that
     /// an application's copy of a handle is as recent as what a call on it returns.
     pub fn poll_event(&mut self) -> Option<Event> {
-        if let Some(event) = self.poll_handle_event() {
-            return Some(event);
-        }
-        if self.events.is_empty() {
-            self.poll_calls();
-            if !self.has_failed() {
-                self.receive_events();
-            }
-            let is_public = |result: &mut Event| !self.reserved_calls.contains(&result.id);
-            self.events.extend(self.results.extract_if(.., is_public));
+        loop {
             if let Some(event) = self.poll_handle_event() {
                 return Some(event);
             }
+            if self.events.is_empty() {
+                self.poll_calls();
+                if !self.has_failed() {
+                    self.receive_events();
+                }
+                let is_public = |result: &mut Event| !self.reserved_calls.contains(&result.id);
+                self.events.extend(self.results.extract_if(.., is_public));
+                if let Some(event) = self.poll_handle_event() {
+                    return Some(event);
+                }
+            }
+            let event = self.events.pop_front()?;
+            self.stream_calls.remove(&event.id);
+            if !self.repeat_outdated_call(event.id) {
+                return Some(event);
+            }
         }
-        let event = self.events.pop_front()?;
-        self.stream_calls.remove(&event.id);
-        Some(event)
+    }
+
+    /// Starts call `id` again if its result is a state that a rollback has outdated since. Returns
+    /// whether it has.
+    fn repeat_outdated_call(&mut self, id: u64) -> bool {
+        let Some(call) = self.state_calls.remove(&id) else { return false };
+        let handle = self.handles.get(&call.target).and_then(|handle| handle.delegation.as_ref());
+        let is_outdated = (handle.zip(call.delegation))
+            .is_some_and(|(handle, number)| handle.is_rolled_back_since(number, call.rolled_back));
+        if is_outdated {
+            self.run_call(id, call.target, call.method, Value::Null);
+        }
+        is_outdated
     }
 
     /// Keeps the result of call `id` for [`poll_result`](Self::poll_result).
@@ -271,9 +315,13 @@ impl Session {
     pub fn poll_result(&mut self, id: u64) -> Option<Event> {
         self.poll_calls();
         let index = self.results.iter().rposition(|event| event.id == id)?;
+        let result = self.results.remove(index);
+        if self.repeat_outdated_call(id) {
+            return None;
+        }
         self.reserved_calls.retain(|&call| call != id);
         self.stream_calls.remove(&id);
-        Some(self.results.remove(index))
+        Some(result)
     }
 
     fn poll_calls(&mut self) {
@@ -289,6 +337,12 @@ impl Session {
     fn complete_call(&mut self, id: u64, output: Result<Output>) {
         let result = output.map(|output| match output {
             Output::Value(value) => value,
+            Output::State(state) => {
+                if let Some(call) = self.state_calls.get_mut(&id) {
+                    call.delegation = Some(state.delegation);
+                }
+                state.to_value()
+            }
             Output::Handle(delegation) => {
                 self.handles.entry(id).or_default().delegation = Some(delegation);
                 Value::Integer(id)
@@ -327,6 +381,18 @@ impl Session {
             }
         }
         self.translated_events.pop_front()
+    }
+}
+
+/// Returns the fees of the handles whose results the application has not received.
+#[cfg(not(target_family = "wasm"))]
+impl Drop for Session {
+    fn drop(&mut self) {
+        for result in self.results.iter().chain(&self.events) {
+            if let Some(delegation) = self.handles.remove(&result.id).and_then(|it| it.delegation) {
+                delegation.disown();
+            }
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use leasehold_client::protocol::{ChangeBlock, EndReason, Height, Outcome, ProgramChange};
 use leasehold_client::{
-    Applied, Client, Delegation, Event, EventStream, HandleBuilder, Recipients, RecordingFrame,
-    Result, Rule, State, TokenOptions, Transaction,
+    Applied, Client, Delegation, Error, Event, EventStream, HandleBuilder, Recipients,
+    RecordingFrame, Result, Rule, State, TokenOptions, Transaction, TransactionBuffer,
 };
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -201,10 +201,32 @@ impl Handle {
         let (_, event) = self.events.next_event().await;
         match &event {
             Event::Opened(state) => self.copy = State::clone(state),
+            Event::RolledBack { rollback, .. } => self.copy = rollback.state.clone(),
             Event::Update(update) => self.copy.apply_update(update)?,
             _ => {}
         }
         Ok(event)
+    }
+
+    /// Returns false after a rollback.
+    async fn increment_copy(&mut self, key: &str) -> Result<bool> {
+        let value = self.copy.get_integer(key).expect("the record is an integer") + 1;
+        let mut buffer = TransactionBuffer::new();
+        buffer.put(self.game.get_record_index(key)?, &value.to_le_bytes());
+        let number = match self.game.submit(&buffer) {
+            Err(Error::RolledBack(_)) => u64::MAX,
+            result => result?,
+        };
+        loop {
+            match self.take_event().await? {
+                Event::Applied { first, count, .. } if first + u64::from(count) > number => {
+                    return Ok(true);
+                }
+                Event::RolledBack { .. } => return Ok(false),
+                Event::Rejected { error, .. } | Event::Closed(error) => return Err(*error),
+                _ => {}
+            }
+        }
     }
 
     async fn run_command(&mut self, command: &str, arguments: &[&str]) -> Result<String> {
@@ -213,6 +235,13 @@ impl Handle {
             ("apply", operations) => {
                 let applied = game.apply(build_transaction(operations)).await?;
                 return Ok(self.last_applied.insert(applied).sequence.to_string());
+            }
+            ("increment", [key, count]) => {
+                for _ in 0..parse_word(count) {
+                    while !self.increment_copy(key).await? {
+                        self.game.acknowledge_rollback();
+                    }
+                }
             }
             ("call", [input]) => {
                 let reply = game.call(input.as_bytes()).await?.reply.unwrap_or_default();

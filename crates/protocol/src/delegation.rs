@@ -277,9 +277,10 @@ pub struct Placement {
 }
 
 impl DelegationInfo {
-    /// Whether it is resumable, was not revoked, and its name has committed no transaction.
+    /// Whether it is resumable, was not revoked, and its name has committed no transaction. A
+    /// recovery may still commit some.
     pub fn is_unstarted(&self) -> bool {
-        self.end.as_ref().is_some_and(|end| end.continuation.is_resumable())
+        self.end.as_ref().is_some_and(|end| end.continuation == Continuation::Resumable)
             && self.revoke_height.is_none()
             && self.committed_sequence == Sequence(0)
     }

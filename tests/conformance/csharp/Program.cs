@@ -108,6 +108,20 @@ async Task<object> RunHandleCommandAsync(Delegation game, string[] words)
     {
         case ["apply", .. var operations]:
             return (lastApplied[game] = await game.ApplyAsync(BuildTransaction(operations))).Sequence;
+        case ["increment", var key, var count]:
+            for (var remaining = int.Parse(count); remaining > 0;)
+            {
+                try
+                {
+                    await game.ApplyAsync(new Transaction().Put(key, BitConverter.GetBytes(game.State.GetInteger(key) + 1)));
+                    remaining--;
+                }
+                catch (LeaseholdException error) when (error.Code == "rolled_back")
+                {
+                    game.AcknowledgeRollback();
+                }
+            }
+            return "";
         case ["call", var input]:
             return Encoding.UTF8.GetString((await game.CallAsync(Encoding.UTF8.GetBytes(input))).Reply!);
         case ["add_keys", var keys, .. var operations]:

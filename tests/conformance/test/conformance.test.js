@@ -367,6 +367,25 @@ describe("when an executor is killed", { concurrency: true, timeout: 300_000 }, 
       await assert.rejects(run(`apply game add:${key}:1`), { code: "unavailable" });
     });
 
+    for (const option of ["auto_resume", "replay", "standby"]) {
+      addCase(`${sdk} computes each move from its state, with ${option}`, async (context) => {
+        const [run, key] = [await startOwner(context, sdk), `${sdk}/moves/${option}`];
+        await startMatch(run, key, `subscribe,${option}`);
+        while (option === "standby" && (await run("event game standby")) !== "executor-2");
+        await run("copy game");
+        const killed = waitForKill();
+        while ((await run(`placement ${key}`)).split(" ")[1] === "executor-1") {
+          await run(`increment game ${key} 5`);
+          await sleep(100);
+        }
+        await killed;
+        await run(`increment game ${key} 5`);
+        // Each transaction adds 1, so a move from a lost or an outdated state breaks this equality.
+        const [sequence, value] = (await run("state game")).split(" ");
+        assert.equal(value, toInteger(sequence));
+      });
+    }
+
     addCase(`${sdk} replays what was not committed`, async (context) => {
       const [run, key] = [await startOwner(context, sdk), `${sdk}/replay`];
       await startMatch(run, key, "replay");

@@ -40,6 +40,7 @@ from ._pending import Applied, Committed
 from ._recording import RecordingFrame
 from ._records import CreditHold, Records, RecordTable, State
 from ._results import Change, ChangeBatch, DelegationInfo, OutcomeEntry, WatchBlock
+from ._shutdown import close_all_clients
 from ._stream import Stream
 from ._transaction import Transaction
 
@@ -88,4 +89,5 @@ __all__ = [
     "UpdateEvent",
     "UpdatesDroppedEvent",
     "WatchBlock",
+    "close_all_clients",
 ]

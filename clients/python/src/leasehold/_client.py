@@ -1,7 +1,6 @@
 """The ledger's methods, and those that open handles."""
 
 import asyncio
-import contextlib
 import os
 from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Any, Final, Self, Unpack
@@ -9,7 +8,12 @@ from typing import Any, Final, Self, Unpack
 from . import _results as results
 from ._delegation import Delegation
 from ._driver import CLIENT_TARGET, Driver
-from ._errors import LeaseholdError, OutcomeUnknownError, create_invalid_error
+from ._errors import (
+    LeaseholdError,
+    OutcomeUnknownError,
+    create_invalid_error,
+    create_unknown_outcome_error,
+)
 from ._handle_state import HandleState
 from ._history import History
 from ._options import DelegateOptions, HandleOptions, convert_options
@@ -236,13 +240,10 @@ class Client:
         handle = driver.listeners[handle_id] = HandleState(handle_id)
         try:
             await future
-        except asyncio.CancelledError:
-            # The result may have left the native library, which would then keep the fees paid.
-            with contextlib.suppress(LeaseholdError):
-                driver.call_now(handle_id, "disown")
+        except (asyncio.CancelledError, LeaseholdError):
             driver.release(handle_id)
             raise
-        except LeaseholdError:
-            driver.release(handle_id)
-            raise
+        if driver.close_reason is not None:
+            raise create_unknown_outcome_error(driver.close_reason)
+        handle.is_opening = False
         return Delegation(driver, handle)

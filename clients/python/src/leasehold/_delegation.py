@@ -36,12 +36,12 @@ class Delegation:
     @property
     def number(self) -> int:
         """The number of the delegation that the handle is on. A successor changes it."""
-        return self.state.delegation
+        return self._handle.notice_state.delegation
 
     @property
     def state(self) -> State:
         """The state at the last open or rollback. `subscribe` keeps it current, ahead of `events`."""
-        return self._handle.state
+        return self._handle.get_state()
 
     @property
     def connection_state(self) -> ConnectionState:
@@ -118,7 +118,7 @@ class Delegation:
 
     async def read(self) -> State:
         """Reads the applied state, which includes every transaction that was acknowledged before."""
-        return State(await self._call_method("read"))
+        return await self._fetch_state("read")
 
     def acknowledge_rollback(self) -> State | None:
         """Returns the state that a rollback kept, and accepts transactions again.
@@ -126,11 +126,11 @@ class Delegation:
         The refusal until then keeps transactions that were computed from lost state off the successor.
         """
         fields = self._call_method_now("acknowledge_rollback")
-        return None if fields is None else State(fields)
+        return None if fields is None else self._handle.accept_kept_state(fields)
 
     async def resume(self) -> State:
         """Resumes the delegation if it has ended. Raises ConflictError if its records changed."""
-        return State(await self._call_method("resume"))
+        return await self._fetch_state("resume")
 
     async def extend(self, duration_s: float) -> None:
         """Makes the delegation end after `duration_s` from now."""
@@ -205,6 +205,17 @@ class Delegation:
     async def _call_method(self, method: str, **arguments: object) -> Any:
         return await self._driver.call(self._handle.id, method, **arguments)
 
+    async def _fetch_state(self, method: str) -> State:
+        """Repeats the call if a rollback has outdated its result before this task continues."""
+        while True:
+            rolled_back = self._handle.rolled_back
+            state = State(await self._call_method(method))
+            if (
+                self._handle.rolled_back == rolled_back
+                or self._handle.rolled_back < state.delegation
+            ):
+                return state
+
     def _call_method_now(self, method: str, **arguments: object) -> Any:
         return self._driver.call_now(self._handle.id, method, **arguments)
 
@@ -215,7 +226,10 @@ class Delegation:
         try:
             number = self._driver.submit(self._handle.id, encode_transaction(transaction), result)
         except LeaseholdError as error:
-            future.set_exception(error)
+            self._driver.report_refusal(future, error)
         else:
             self._handle.pending.add_transaction(number, future)
+            # A finalizer or a signal handler has disposed the handle since the submission.
+            if self._handle.closed.done():
+                self._handle.fail_transactions()
         return future

@@ -61,9 +61,9 @@ wait_for_freed_clients = _bind_function(
 )
 wait_for_event = _bind_function("poll_event", _EVENT, c_void_p, c_uint32, library=_BLOCKING)
 poll_event = _bind_function("poll_event", _EVENT, c_void_p, c_uint32)
-get_last_error = _bind_function("get_last_error", c_void_p)
+take_last_error = _bind_function("take_last_error", c_void_p)
 start_call = _bind_function("start_call", c_uint64, c_void_p, c_uint64, c_char_p, c_void_p)
-call = _bind_function("call", _EVENT, c_void_p, c_uint64, c_char_p, c_void_p, c_uint32)
+call = _bind_function("call_reentrant", c_void_p, c_void_p, c_uint64, c_char_p, c_void_p)
 release = _bind_function("release", None, c_void_p, c_uint64)
 submit = _bind_function(
     "submit", c_uint64, c_void_p, c_uint64, c_char_p, c_size_t, c_char_p, c_size_t

@@ -1,11 +1,11 @@
-"""The arguments of handles and tokens. An option that is absent or None has its default."""
+"""The arguments of handles and tokens. An absent option has its default, as has None but for `slot`."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Self, TypeAlias, TypedDict
 
 from ._transaction import Transaction, encode_transaction
-from ._values import Fields, convert_duration
+from ._values import Fields, convert_duration, order_items
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +39,7 @@ Keys: TypeAlias = KeySet | Iterable[str] | str
 def convert_key_set(keys: Keys) -> KeySet:
     if isinstance(keys, KeySet):
         return keys
-    return KeySet((keys,) if isinstance(keys, str) else tuple(keys))
+    return KeySet((keys,) if isinstance(keys, str) else tuple(order_items(keys)))
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,7 +118,7 @@ class TokenOptions(TypedDict, total=False):
 
 class HandleOptions(TypedDict, total=False):
     slot: int | None
-    """The writer slot, 0 by default. A token names its own."""
+    """The writer slot, 0 by default. None means `read_only`. A token names its own."""
     read_only: bool
     """Opens no writer slot, and so fences nobody."""
     subscribe: bool
@@ -191,6 +191,8 @@ class DelegateOptions(HandleOptions, total=False):
 def convert_options(method: str, options: Mapping[str, Any], declaration: type) -> Fields:
     """Returns the native arguments for the `options` of `method`, which `declaration` lists."""
     fields: Fields = {}
+    if method != "join" and options.get("slot", 0) is None:
+        fields["read_only"] = True
     for name, value in options.items():
         if name not in declaration.__annotations__:
             raise TypeError(f"{method}() got an unexpected keyword argument {name!r}")

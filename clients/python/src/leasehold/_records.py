@@ -52,7 +52,7 @@ class RecordTable(Mapping[str, bytes | None]):
 
     def get_text(self, key: str) -> str | None:
         value = self[key]
-        return None if value is None else value.decode()
+        return None if value is None else value.decode(errors="replace")
 
     def get_integer(self, key: str, offset: int = 0) -> int:
         """Returns the unsigned 64-bit integer at `offset`, or 0 for an absent record."""

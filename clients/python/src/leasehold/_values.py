@@ -44,6 +44,19 @@ def read_value(value: int | None) -> Any:
     return {native.get_field_name(value, index).decode(): item for index, item in enumerate(items)}
 
 
+def consume_value(value: int) -> Any:
+    """Reads and frees a tree that the caller owns."""
+    try:
+        return read_value(value)
+    finally:
+        native.free_value(value)
+
+
+def order_items(items: Iterable[T]) -> Iterable[T]:
+    """A set's order differs between processes, and a repeated request must equal the first."""
+    return sorted(items, key=str) if isinstance(items, set | frozenset) else items
+
+
 def create_dataclass(cls: type[T], fields: Fields, **overrides: object) -> T:
     """Takes each field of `cls` from `overrides`, or else from `fields`."""
     values = fields | overrides
@@ -84,7 +97,7 @@ def create_value(value: object, name: str = "the input") -> Any:
         if isinstance(value, Mapping):
             _set_fields(container, value)
         else:
-            for item in value:
+            for item in order_items(value):
                 native.append_item(container, create_value(item, name))
     except BaseException:
         native.free_value(container)

@@ -179,6 +179,7 @@ impl Handle {
         self.outcomes.report_skipped_updates(&mut context.environment, &state);
         self.outcomes.subscriber = self.options.is_subscribed.then(|| state.get_position());
         self.outcomes.emit_event(&mut context.environment, Event::Opened(Arc::new(state)));
+        self.outcomes.emit_deferred_events(&mut context.environment);
         self.set_standby(context, standby);
         self.report_presence(context, presence);
         self.reads.repeat_all();

@@ -207,6 +207,11 @@ impl Handle {
             && !self.outcomes.is_recovering()
             && matches!(self.admission, Admission::Accepting)
             && !matches!(end.continuation, Continuation::Successor(_));
+        if matches!(end.continuation, Continuation::Terminal(_))
+            || self.outcomes.recovery == Recovery::RollbackToCheckpoint
+        {
+            self.outcomes.emit_deferred_events(environment);
+        }
         let info = Arc::new(info);
         self.phase = Phase::Ended(info.clone());
         self.outcomes.emit_event(environment, Event::Ended(info));

@@ -198,6 +198,7 @@ impl Handle {
         }
         self.leave_relay(context);
         self.leave_channel(context, Channel::Finished);
+        self.outcomes.emit_deferred_events(&mut context.environment);
         self.outcomes.reject_unapplied(&mut context.environment, &reason);
         self.phase = Phase::Closed(Box::new(reason.clone()));
         self.connection_state = ConnectionState::Disconnected;

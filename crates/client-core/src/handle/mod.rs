@@ -278,6 +278,10 @@ impl Handle {
         self.outcomes.rollback.take()
     }
 
+    pub fn get_last_rolled_back(&self) -> DelegationNumber {
+        self.outcomes.last_rolled_back
+    }
+
     pub fn get_started(&self) -> Option<Arc<Started>> {
         self.started.clone()
     }
@@ -330,6 +334,10 @@ impl Handle {
 
     pub fn check_admission(&self) -> Result<()> {
         match self.get_close_reason().or(self.admission.get_close_reason()) {
+            // Its code `rolled_back` would tell the caller to acknowledge and repeat, without end.
+            Some(&Error::CheckpointExpired { delegation, .. }) => {
+                Err(protocol::Error::StaleDelegation(delegation).into())
+            }
             Some(reason) => Err(reason.clone()),
             None if matches!(self.admission, Admission::Draining) => Err(create_release_error()),
             None => Ok(()),

@@ -59,6 +59,11 @@ pub(super) struct Outcomes {
     pub last_ended: DelegationNumber,
     /// `None` until a subscribed handle has opened.
     pub subscriber: Option<UpdatePosition>,
+    /// Inferred acknowledgements whose updates the subscriber lacks, and the commits that follow them.
+    /// Its next transaction would otherwise be computed from a state without its previous one.
+    deferred_events: Vec<Event>,
+    /// The `delegation` of the last rollback, or 0.
+    pub last_rolled_back: DelegationNumber,
 }
 
 impl Outcomes {
@@ -75,6 +80,8 @@ impl Outcomes {
             replay_base: ReplayBase::Unknown(DelegationNumber(0)),
             last_ended: DelegationNumber(0),
             subscriber: None,
+            deferred_events: Vec::new(),
+            last_rolled_back: DelegationNumber(0),
         }
     }
 
@@ -85,6 +92,13 @@ impl Outcomes {
 
     pub fn emit_event(&self, environment: &mut Environment, event: Event) {
         environment.events.push((self.handle, event));
+    }
+
+    /// The subscriber's state is current, or no transaction that is computed from it can be applied.
+    pub fn emit_deferred_events(&mut self, environment: &mut Environment) {
+        for event in std::mem::take(&mut self.deferred_events) {
+            self.emit_event(environment, event);
+        }
     }
 
     /// Precedes each event that replaces a subscriber's state with `state`.
@@ -137,7 +151,12 @@ impl Outcomes {
     ) {
         let count = slot_count.saturating_sub(self.pipeline.get_slot_count());
         let is_exact = self.preceding_sequence + count == max_sequence;
+        let event_count = environment.events.len();
         self.report_applied(environment, slot_count, max_sequence, is_exact);
+        if self.subscriber.is_some_and(|position| position.sequence < max_sequence) {
+            let events = environment.events.drain(event_count..);
+            self.deferred_events.extend(events.map(|(_, event)| event));
+        }
     }
 
     #[inline]
@@ -181,7 +200,11 @@ impl Outcomes {
         if self.pipeline.mark_committed(count) || sequence > previous {
             let checkpoint = Committed { delegation: self.delegation, sequence, height };
             let through = self.pipeline.get_last_committed();
-            self.emit_event(environment, Event::Committed { through, checkpoint });
+            let event = Event::Committed { through, checkpoint };
+            match self.deferred_events.is_empty() {
+                true => self.emit_event(environment, event),
+                false => self.deferred_events.push(event),
+            }
         }
     }
 
@@ -198,6 +221,7 @@ impl Outcomes {
 
     /// For a rollback whose state is unknown.
     pub fn reject_uncommitted(&mut self, environment: &mut Environment, error: &Error) {
+        self.emit_deferred_events(environment);
         for number in self.pipeline.take_uncommitted().into_iter().flatten() {
             self.emit_event(
                 environment,
@@ -303,12 +327,13 @@ impl Outcomes {
     }
 
     pub fn report_rollback(&mut self, environment: &mut Environment, state: State) {
+        self.emit_deferred_events(environment);
         self.report_skipped_updates(environment, &state);
         let (first, last) = self.pipeline.roll_back();
         self.replay_base = ReplayBase::Unknown(self.delegation);
         (self.recovery, self.seen_sequence) = (Recovery::None, state.sequence);
         let rollback = Arc::new(Rollback { delegation: self.last_ended, state });
-        self.rollback = Some(rollback.clone());
+        (self.rollback, self.last_rolled_back) = (Some(rollback.clone()), self.last_ended);
         self.emit_event(environment, Event::RolledBack { first, last, rollback });
     }
 

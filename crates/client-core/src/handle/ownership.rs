@@ -48,13 +48,8 @@ impl Handle {
     /// Whether this handle's `Delegate` has yet to get its match started. Its caller has no handle
     /// to resume with, and a resume loses nothing.
     fn awaits_first_start(&self) -> bool {
-        let info = if let Phase::Ended(info) = &self.phase {
-            Some(info)
-        } else {
-            self.recoverable.as_ref()
-        };
-        match (&self.startup, info) {
-            (Startup::Pending { is_creator: Some(is_creator), .. }, Some(info)) => {
+        match (&self.startup, &self.phase) {
+            (Startup::Pending { is_creator: Some(is_creator), .. }, Phase::Ended(info)) => {
                 *is_creator || info.is_unstarted()
             }
             _ => false,

@@ -31,15 +31,12 @@ impl Handle {
 
     /// A resume closes the recovery. So an automatic one waits, unless it loses no transaction.
     fn check_early_resume(&mut self, context: &mut Context, info: &DelegationInfo) -> bool {
-        let is_lossless = match self.startup {
-            Startup::Pending { is_creator, .. } => is_creator == Some(true),
-            Startup::Complete(_) => {
-                self.can_replay()
-                    && self.outcomes.recovery != Recovery::RollbackToCheckpoint
-                    && self.outcomes.is_replay_complete(info.committed_sequence)
-                    && self.check_kept_state(context)
-            }
-        };
+        // A handle that has not opened cannot know what a repetition of its call has applied.
+        let is_lossless = matches!(self.startup, Startup::Complete(_))
+            && self.can_replay()
+            && self.outcomes.recovery != Recovery::RollbackToCheckpoint
+            && self.outcomes.is_replay_complete(info.committed_sequence)
+            && self.check_kept_state(context);
         self.calls.is_resuming() || (is_lossless && self.will_resume())
     }
 

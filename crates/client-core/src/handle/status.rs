@@ -80,6 +80,10 @@ impl Handle {
             }
             _ => return,
         };
+        // The caller that awaits an acknowledgement may be the one that has to resume the delegation.
+        if state == ConnectionState::Disconnected {
+            self.outcomes.emit_deferred_events(&mut context.environment);
+        }
         self.set_connection_state(context, state);
     }
 

@@ -8,6 +8,7 @@ mod progress;
 mod queries;
 mod route;
 mod submissions;
+mod watch_starts;
 mod watches;
 
 use std::sync::Arc;
@@ -21,7 +22,9 @@ use nodes::{Nodes, PROBE_INTERVAL};
 pub(crate) use nodes::{Pool, describe_cause};
 use queries::Queries;
 use route::Route;
+pub(crate) use submissions::LONG_VALIDITY_BLOCKS;
 use submissions::Submissions;
+use watch_starts::WatchStarts;
 use watches::Watches;
 
 use crate::backoff::Schedule;
@@ -55,6 +58,7 @@ pub(crate) struct Ledger {
     queries: Queries,
     submissions: Submissions,
     watches: Watches,
+    watch_starts: WatchStarts,
     discovery: Discovery,
     /// The time of the last read that the application started.
     application_read_time: Option<Time>,
@@ -71,6 +75,7 @@ impl Ledger {
             queries: Queries::default(),
             submissions: Submissions::default(),
             watches: Watches::default(),
+            watch_starts: WatchStarts::default(),
             discovery: Discovery::default(),
             application_read_time: None,
             refresh_leader_at: environment.now + LEADER_REFRESH_INTERVAL,
@@ -175,6 +180,19 @@ impl Ledger {
         )
     }
 
+    /// The height of the answer to query `id` will be the start of a watch.
+    pub fn mark_watch_start(&mut self, now: Time, id: RequestId) {
+        self.watch_starts.add_query(now, id, self.nodes.get_height());
+        self.submissions.barrier.get_or_insert(id);
+    }
+
+    fn update_barrier(&mut self, environment: &mut Environment) {
+        let barrier = self.watch_starts.get_barrier(environment.now);
+        if std::mem::replace(&mut self.submissions.barrier, barrier) != barrier {
+            self.submissions.send_due(environment, &mut self.nodes);
+        }
+    }
+
     pub fn stop_watch(&mut self, environment: &mut Environment, request: RequestId) {
         self.watches.stop_watch(environment, &self.watch_nodes, request);
     }
@@ -185,7 +203,12 @@ impl Ledger {
         environment: &mut Environment,
     ) -> Option<(RequestId, Result<Reply>)> {
         loop {
-            let (id, reply) = environment.replies.pop_front()?;
+            let (id, mut reply) = environment.replies.pop_front()?;
+            let height =
+                if let Ok(Reply::Answer(height, _)) = &mut reply { Some(height) } else { None };
+            if self.watch_starts.complete_query(environment.now, id, height) {
+                self.update_barrier(environment);
+            }
             match self.submissions.take_lookup(id) {
                 Some(id) => self.submissions.handle_lookup(environment, &mut self.nodes, id, reply),
                 None => return Some((id, reply)),
@@ -354,6 +377,7 @@ impl Ledger {
     fn check_requests(&mut self, environment: &mut Environment, elapsed: Duration) {
         self.check_connections(environment, false);
         self.close_redundant_downloads(environment);
+        self.update_barrier(environment);
         if self.queries.has_archive_query() {
             self.discover_archives(environment);
         }

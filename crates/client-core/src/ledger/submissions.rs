@@ -26,7 +26,7 @@ use crate::{NodeChoice, RequestOptions, Result, SortedMap};
 /// Long enough for a queue under overload. A refusal after an election takes this long to confirm.
 const VALIDITY_BLOCKS: u64 = 25;
 /// For a transaction that has expired before, as one does whose upload takes over 10 s.
-const LONG_VALIDITY_BLOCKS: u64 = 100;
+pub(crate) const LONG_VALIDITY_BLOCKS: u64 = 100;
 const MIN_UPLOAD_BYTES_PER_S: u64 = 16 * 1024;
 /// A node reports the progress of an upload, at least once per TLS record: 4 s at the minimum rate.
 const MAX_UPLOAD_REPORT_DELAY_S: u64 = 5;
@@ -106,6 +106,8 @@ pub(super) struct Submissions {
     lookups: FxHashMap<RequestId, RequestId>,
     /// That of all of this client's delegations, so that it needs few connections to executors.
     affinity: Option<Affinity>,
+    /// The submissions that started after this request are not sent yet.
+    pub barrier: Option<RequestId>,
 }
 
 impl Submissions {
@@ -392,6 +394,9 @@ impl Submissions {
         let Some(submission) = self.pending.get_mut(&id).filter(|entry| !entry.is_withdrawn) else {
             return true;
         };
+        if self.barrier.is_some_and(|barrier| submission.request > barrier) {
+            return true;
+        }
         let mut signed = (submission.signed.take())
             .unwrap_or_else(|| submission.sign_body(environment, nodes.get_height()));
         let subject = "the transaction's size in bytes";

@@ -13,8 +13,8 @@ use leasehold_protocol::wire::{
 };
 use leasehold_protocol::{
     Answer, ChainId, CommittedState, Consistency, DelegationInfo, Error, Height, LeaseId,
-    LeaseInfo, NodeIndex, NodeRole, NodeStatus, Parameters, Query, Receipt, Sequence,
-    SignedTransaction, SigningKey, StateHash, Time,
+    LeaseInfo, NodeIndex, NodeRole, NodeStatus, Parameters, Principal, PrincipalId, PrincipalInfo,
+    Query, Receipt, Sequence, SignedTransaction, SigningKey, StateHash, Time,
 };
 
 const CHAIN_ID: ChainId = ChainId([1; 8]);
@@ -463,6 +463,18 @@ impl Fixture {
                 checkpoint.is_redacted |= self.invalid_token.as_ref() == Some(&self.last_token);
                 Answer::Checkpoint(self.has_checkpoints.then_some(checkpoint))
             }
+            Query::DelegationByName { name, .. } => {
+                let latest = self.delegations.values().rfind(|info| info.name == name);
+                Answer::Delegations(vec![latest.cloned()])
+            }
+            Query::Principals(_) => Answer::Principals(vec![PrincipalInfo {
+                id: PrincipalId(0),
+                principal: Principal {
+                    name: String::new(),
+                    keys: Vec::new(),
+                    permissions: Vec::new(),
+                },
+            }]),
             Query::Records(_) => Answer::Records(Default::default()),
             Query::Receipt(_) => Answer::Receipt(self.receipt.clone()),
             Query::Parameters => Answer::Parameters(self.parameters),

@@ -18,4 +18,5 @@ mod seats;
 mod slow_links;
 mod steps;
 mod subscribers;
+mod watch_starts;
 mod withdrawals;

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use leasehold_client_core::{Credential, HandleId, HandleOptions, Target};
+use leasehold_protocol::limits::{BLOCK_TIME, RECEIPT_RETENTION_BLOCKS};
 use leasehold_protocol::{
-    Body, Continuation, Delegate, DelegationNumber, Effect, End, EndReason, Receipt, Sequence,
-    UnreachableReport,
+    Body, Continuation, Delegate, DelegationNumber, Effect, End, EndReason, Height, Receipt,
+    Sequence, UnreachableReport,
 };
 
 use crate::fixture::Fixture;
@@ -130,4 +131,44 @@ fn leaves_a_delegation_that_another_call_has_opened() {
 fn stops_reporting_a_delegation_that_its_executor_keeps() {
     let bodies = confirm_bodies(&mut cancel_delegate(Step::Created, true), 120 * SECOND);
     assert_eq!(bodies, vec![create_report(1); 4]);
+}
+
+#[test]
+fn closes_a_reverted_delegation_that_nobody_resumes() {
+    let mut fixture = cancel_delegate(Step::Created, true);
+    end_delegation(&mut fixture, 1, EndReason::LeaseExpired, Continuation::Resumable);
+    assert_eq!(confirm_bodies(&mut fixture, 28 * SECOND), []);
+    let close = Body::Close(vec![DelegationNumber(1)]);
+    assert_eq!(confirm_bodies(&mut fixture, 5 * SECOND).first(), Some(&close));
+}
+
+#[test]
+fn finds_its_delegation_by_name_after_the_receipt_has_expired() {
+    for is_created in [true, false] {
+        let mut fixture = cancel_delegate(Step::Lost, true);
+        fixture.receipt = None;
+        if !is_created {
+            fixture.delegations.get_mut(&1).unwrap().assignment.start_height = Height(200);
+        }
+        fixture.now += BLOCK_TIME * RECEIPT_RETENTION_BLOCKS as u32;
+        let bodies = confirm_bodies(&mut fixture, 10 * SECOND);
+        assert_eq!(bodies.contains(&create_report(1)), is_created, "{bodies:?}");
+    }
+}
+
+#[test]
+fn unopened_creator_resumes_only_after_the_recovery() {
+    let mut fixture = Fixture::new();
+    open_handle(&mut fixture, Target::New(Delegate::default().into()));
+    let submission = fixture.submissions.pop_front().unwrap();
+    let assignment = create_delegation(&mut fixture, 1, 1);
+    send_receipt(&mut fixture, &submission, Effect::Delegated { assignment, is_new: true });
+    for continuation in [Continuation::Recoverable, Continuation::Resumable] {
+        let is_resumable = continuation == Continuation::Resumable;
+        end_delegation(&mut fixture, 1, EndReason::LeaseExpired, continuation);
+        assert_eq!(fixture.delegations[&1].is_unstarted(), is_resumable);
+        fixture.advance_time(5 * SECOND);
+        let is_resume = |body: &Body| matches!(body, Body::Resume { .. });
+        assert_eq!(take_bodies(&mut fixture).iter().any(is_resume), is_resumable);
+    }
 }

@@ -1,9 +1,11 @@
 //! What a subscriber is told about the updates that it misses.
 
-use leasehold_client_core::{Credential, Event, HandleOptions, Target};
+use leasehold_client_core::{Credential, Event, HandleOptions, Target, TransactionBuffer};
 use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::wire::{CloseReason, ExecutorResponse, Opened, encode_value};
-use leasehold_protocol::{Continuation, End, EndReason, Sequence, UpdateCause, UpdateEntry};
+use leasehold_protocol::{
+    Continuation, End, EndReason, Sequence, SlotState, UpdateCause, UpdateEntry,
+};
 
 use crate::fixture::Fixture;
 use crate::steps::*;
@@ -57,6 +59,8 @@ fn take_state_events(fixture: &mut Fixture) -> Vec<&'static str> {
     let get_name = |(_, event)| match event {
         Event::UpdatesDropped => Some("updates_dropped"),
         Event::Update(_) => Some("update"),
+        Event::Applied { .. } => Some("applied"),
+        Event::Committed { through: 1.., .. } => Some("committed"),
         Event::Opened(_) => Some("opened"),
         Event::RolledBack { .. } => Some("rolled_back"),
         _ => None,
@@ -115,4 +119,45 @@ fn continues_from_its_position_and_announces_only_what_the_executor_no_longer_ha
         fixture.send_from_executor(ExecutorResponse::Opened { channel: open.channel, opened });
         assert_eq!(take_state_events(&mut fixture), expected);
     }
+}
+
+/// The ledger has committed a subscriber's transaction, whose update and acknowledgement were lost.
+fn lose_acknowledgement(continuation: Option<fn(&mut Fixture) -> Continuation>) -> Fixture {
+    let mut fixture = Fixture::new();
+    let target = Target::Exact(create_delegation(&mut fixture, 1, 1).number);
+    let options = HandleOptions { is_subscribed: true, ..HandleOptions::default() };
+    let owner = Credential::Owner(fixture.key.clone());
+    let handle = fixture.core.open_handle(fixture.now, target, owner, options);
+    grant_opens(&mut fixture, Sequence(0));
+    fixture.core.submit_transaction(handle, TransactionBuffer::new().add(0, 1), None).unwrap();
+    assert_eq!(take_slot_numbers(&mut fixture), [1]);
+    take_state_events(&mut fixture);
+    let (height, reason) = (fixture.get_height(), EndReason::Moved);
+    let continuation = continuation.map(|create| create(&mut fixture));
+    let info = fixture.delegations.get_mut(&1).unwrap();
+    info.committed_sequence = Sequence(1);
+    info.slots = vec![SlotState { slot: 0, count: 1, epoch_starts: vec![0], rank: RANK }];
+    info.end =
+        continuation.map(|continuation| End { height, is_reverted: false, reason, continuation });
+    fixture.disconnect_executor();
+    fixture.advance_time(3 * BLOCK_TIME);
+    fixture
+}
+
+#[test]
+fn reports_an_inferred_acknowledgement_after_the_state_that_includes_it() {
+    let create_successor =
+        |fixture: &mut _| Continuation::Successor(create_delegation(fixture, 2, 2));
+    for mut fixture in [lose_acknowledgement(None), lose_acknowledgement(Some(create_successor))] {
+        assert_eq!(take_state_events(&mut fixture), [""; 0]);
+        grant_opens(&mut fixture, Sequence(1));
+        let expected = ["updates_dropped", "opened", "applied", "committed"];
+        assert_eq!(take_state_events(&mut fixture), expected);
+    }
+}
+
+#[test]
+fn reports_an_inferred_acknowledgement_to_an_owner_that_has_to_resume() {
+    let mut fixture = lose_acknowledgement(Some(|_| Continuation::Resumable));
+    assert_eq!(take_state_events(&mut fixture), ["updates_dropped", "applied", "committed"]);
 }

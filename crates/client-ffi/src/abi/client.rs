@@ -149,6 +149,15 @@ pub extern "C" fn leasehold_get_last_error() -> *const Value {
     LAST_ERROR.try_with(|error| error.as_ptr().cast_const()).unwrap_or(LEAKED_ERROR.get())
 }
 
+/// Removes that error, and returns it for the caller to free. It is the null value if it has been taken.
+#[cfg(not(target_family = "wasm"))]
+#[unsafe(no_mangle)]
+pub extern "C" fn leasehold_take_last_error() -> Box<Value> {
+    // SAFETY: a leaked error is never freed.
+    let clone_leaked = || unsafe { LEAKED_ERROR.get().as_ref() }.cloned().unwrap_or_default();
+    Box::new(LAST_ERROR.try_with(RefCell::take).unwrap_or_else(|_| clone_leaked()))
+}
+
 /// Releases the slots of the client's handles and closes its connections. Its delegations stay
 /// active. No other thread may be using it. It does not wait for the network: a thread abandons the
 /// matches of its cancelled `delegate` calls afterwards, which `leasehold_wait_for_freed_clients` awaits.
@@ -186,17 +195,43 @@ pub unsafe extern "C" fn leasehold_call(
     client: Option<&Client>,
     target: u64,
     method: *const c_char,
-    mut input: Option<Box<Value>>,
+    input: Option<Box<Value>>,
     timeout_ms: u32,
 ) -> *const Event {
     // SAFETY: the module's contract.
-    let method = unsafe { to_text(method) };
+    publish_event(run_call(client, target, &unsafe { to_text(method) }, input, timeout_ms))
+}
+
+/// As `leasehold_call` with a timeout of 0, but the thread's last event stays valid, so a finalizer
+/// may call it while that is being read. Returns a map with the `result` or the `error`, which the
+/// caller frees.
+#[cfg(not(target_family = "wasm"))]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn leasehold_call_reentrant(
+    client: Option<&Client>,
+    target: u64,
+    method: *const c_char,
+    input: Option<Box<Value>>,
+) -> Box<Value> {
+    // SAFETY: the module's contract.
+    let event = run_call(client, target, &unsafe { to_text(method) }, input, 0);
+    let name = if event.kind == crate::event::EventKind::Error { "error\0" } else { "result\0" };
+    Box::new(Value::Map(vec![(name.into(), unbox_value(event.value))]))
+}
+
+fn run_call(
+    client: Option<&Client>,
+    target: u64,
+    method: &str,
+    mut input: Option<Box<Value>>,
+    timeout_ms: u32,
+) -> Event {
     let client = match check_client(client) {
         Ok(client) => client,
-        Err(error) => return publish_event(Event::from_result(0, Err(error))),
+        Err(error) => return Event::from_result(0, Err(error)),
     };
     let id = client.update_session(|session| {
-        let id = session.start_call(target, &method, unbox_value(input.take()));
+        let id = session.start_call(target, method, unbox_value(input.take()));
         session.reserve_result(id);
         id
     });
@@ -210,13 +245,13 @@ pub unsafe extern "C" fn leasehold_call(
             Event::from_result(
                 id,
                 Err(session
-                    .expire_call(id, target, &method)
+                    .expire_call(id, target, method)
                     .filter(is_conclusive)
                     .unwrap_or(timeout)),
             )
         })
     };
-    publish_event(result.unwrap_or_else(|| client.update_session(expire_call)))
+    result.unwrap_or_else(|| client.update_session(expire_call))
 }
 
 /// Cancels call `id`, or frees the handle or the stream that it created. A cancelled request may

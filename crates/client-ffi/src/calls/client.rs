@@ -55,6 +55,7 @@ pub fn create_client_call(
         "list_leases" => to_call(async move { client.list_leases().await }),
         "get_owner_id" => to_call(async move { Ok(client.get_own_principal().await?.id) }),
         "get_height" => to_call(async move { client.get_height().await }),
+        "get_watch_start" => to_call(async move { client.get_watch_start().await }),
         "issue_reader_token" => {
             let validity = arguments.take_or("validity_ms", TokenOptions::default().validity)?;
             to_call(async move { client.issue_reader_token(validity).await })
@@ -134,7 +135,11 @@ fn create_watch(client: Client, arguments: &mut Arguments) -> Result<Call> {
     };
     let after_height = arguments.take("after_height")?;
     Ok(Box::pin(async move {
-        Ok(to_stream(client.watch(filter, after_height).await?, |watch| {
+        let height = match after_height {
+            Some(height) => height,
+            None => client.get_watch_start().await?,
+        };
+        Ok(to_stream(client.watch(filter, Some(height)).await?, |watch| {
             Box::pin(async { Ok(Some(watch.next_block().await?.to_value())) })
         }))
     }))

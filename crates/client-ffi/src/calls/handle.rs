@@ -4,9 +4,8 @@ use leasehold_client::{Delegation, Recipients, Result, TokenOptions};
 
 use super::open::Payment;
 use super::token::read_token_options;
-use super::{Call, to_call};
+use super::{Call, Output, to_call};
 use crate::arguments::Arguments;
-use crate::value::ToValue;
 
 /// Returns `None` if there is no such method.
 pub fn create_handle_call(
@@ -15,8 +14,8 @@ pub fn create_handle_call(
     arguments: &mut Arguments,
 ) -> Result<Option<Call>> {
     Ok(Some(match method {
-        "read" => to_call(async move { handle.read().await }),
-        "resume" => to_call(async move { handle.resume().await }),
+        "read" => Box::pin(async move { handle.read().await.map(Output::State) }),
+        "resume" => Box::pin(async move { handle.resume().await.map(Output::State) }),
         "revoke" => to_call(async move { handle.revoke().await }),
         "abandon" => to_call(async move { handle.close().await }),
         "extend" => {
@@ -67,9 +66,6 @@ pub fn create_handle_call(
         "request_checkpoint" => to_call(async move {
             handle.request_checkpoint();
             Ok(())
-        }),
-        "acknowledge_rollback" => to_call(async move {
-            Ok(handle.acknowledge_rollback().map(|rollback| rollback.state.to_value()))
         }),
         "close" => to_call(async move {
             handle.detach();

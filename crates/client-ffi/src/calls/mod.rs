@@ -14,7 +14,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
 pub use handle::create_handle_call;
-use leasehold_client::{Delegation, Result};
+use leasehold_client::{Delegation, Result, State};
 pub use open::create_open_call;
 use tokio::sync::Mutex;
 
@@ -26,6 +26,8 @@ pub type ItemStream = Arc<Mutex<BoxStream<'static, Result<Value>>>>;
 
 pub enum Output {
     Value(Value),
+    /// A handle's applied state, which a rollback can outdate.
+    State(Arc<State>),
     Handle(Delegation),
     Stream(ItemStream),
 }

@@ -226,7 +226,40 @@ impl Delegation {
 
     /// Reads the applied state, which includes every transaction that was acknowledged before.
     pub async fn read(&self) -> Result<Arc<State>> {
-        self.wait_with_timeout("a snapshot", self.get_driver().read_state(self.get_id())).await
+        self.fetch_state("a snapshot", Driver::read_state).await
+    }
+
+    /// Repeats `request` if a rollback has outdated its result before the caller has polled that.
+    /// Another task may have acknowledged the rollback, and the handle would accept lost values.
+    async fn fetch_state(
+        &self,
+        subject: &str,
+        request: fn(&Driver, HandleId) -> oneshot::Receiver<Result<Arc<State>>>,
+    ) -> Result<Arc<State>> {
+        loop {
+            let rolled_back = self.get_last_rolled_back();
+            let state = self.wait_with_timeout(subject, request(&self.driver, self.id)).await?;
+            if !self.is_rolled_back_since(state.delegation, rolled_back) {
+                return Ok(state);
+            }
+        }
+    }
+
+    /// For the C ABI, which delivers a state later than its future does.
+    #[doc(hidden)]
+    pub fn get_last_rolled_back(&self) -> DelegationNumber {
+        self.driver.update_core(|core, _| core.get_last_rolled_back(self.id))
+    }
+
+    /// Returns whether a rollback after that of `previous` has outdated the states of `delegation`.
+    #[doc(hidden)]
+    pub fn is_rolled_back_since(
+        &self,
+        delegation: DelegationNumber,
+        previous: DelegationNumber,
+    ) -> bool {
+        let last = self.get_last_rolled_back();
+        last > previous && last >= delegation
     }
 
     /// Returns the rollback that makes the handle refuse transactions, and accepts them again.
@@ -242,7 +275,7 @@ impl Delegation {
     pub async fn resume(&self) -> Result<Arc<State>> {
         self.get_client().get_key()?;
         let _guard = CallGuard(self);
-        self.wait_with_timeout("the resume", self.get_driver().resume_handle(self.get_id())).await
+        self.fetch_state("the resume", Driver::resume_handle).await
     }
 
     pub fn set_auto_resume(&self, is_enabled: bool) {

@@ -22,6 +22,13 @@ impl Client {
         Ok(Watch { client: self.clone(), filter, height, receiver })
     }
 
+    /// For the C ABI, whose caller continues before its watch has a height. The result precedes the
+    /// writes that follow the first poll.
+    #[doc(hidden)]
+    pub async fn get_watch_start(&self) -> Result<Height> {
+        self.driver.get_watch_start(self.request).await
+    }
+
     /// Follows the terminal outcomes of `owner`, or of all owners, after `after_cursor`. Cursor 0
     /// precedes the chain's first outcome, and `None` the oldest that is retained.
     pub fn follow_outcomes(

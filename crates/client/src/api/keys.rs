@@ -93,6 +93,7 @@ impl Delegation {
     ///
     /// If the executor never takes them, the ledger unlocks them and runs the request's refunds,
     /// and the call fails with `join_refunded`. Repeating a request that pays never pays again.
+    /// The order of `keys` is part of the request, so sort those of a `HashSet`.
     pub fn add_keys(&self, keys: impl IntoIterator<Item = impl AsRef<str>>) -> AdditionBuilder {
         let keys = KeyList::new(keys).map_err(Error::from);
         let (terms, request_id) = Default::default();

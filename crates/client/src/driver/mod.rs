@@ -165,6 +165,13 @@ impl Driver {
         }
     }
 
+    pub async fn get_watch_start(&self, options: RequestOptions) -> Result<Height> {
+        match self.request(|core, now| core.query_watch_start(now, options)).await? {
+            Reply::Answer(height, _) => Ok(height),
+            _ => Err(Error::unexpected_response()),
+        }
+    }
+
     pub async fn get_status(&self, node: NodeIndex, options: RequestOptions) -> Result<NodeStatus> {
         match self.request(|core, now| core.start_status(now, node, options)).await? {
             Reply::Status(status) => Ok(status),

@@ -1,0 +1,48 @@
+//! A watch without a height misses no write that follows its call.
+
+use std::time::Duration;
+
+use leasehold_client_core::{Reply, RequestOptions};
+use leasehold_protocol::{Body, Height};
+
+use crate::fixture::{Fixture, STEP};
+
+/// Returns the watch's start, if it is known.
+fn poll_start(fixture: &mut Fixture) -> Option<Height> {
+    let (_, Ok(Reply::Answer(height, _))) = fixture.core.poll_reply()? else {
+        panic!("expected the answer to the query");
+    };
+    Some(height)
+}
+
+/// Starts a watch and then a submission. The nodes answer queries after `answer_delay`.
+fn start_watch_and_submission(answer_delay: Duration) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.answer_delay = answer_delay;
+    fixture.core.query_watch_start(fixture.now, RequestOptions::default());
+    let (key, body) = (fixture.key.clone(), Body::Close(Vec::new()));
+    fixture.core.start_submission(fixture.now, key, body, RequestOptions::default());
+    fixture.exchange_messages();
+    fixture
+}
+
+#[test]
+fn later_submission_waits_for_a_prompt_answer() {
+    let mut fixture = start_watch_and_submission(2 * STEP);
+    fixture.advance_time(STEP);
+    assert_eq!((poll_start(&mut fixture), fixture.submissions.len()), (None, 0));
+    fixture.advance_time(STEP);
+    let expected = (Some(fixture.get_height()), 1);
+    assert_eq!((poll_start(&mut fixture), fixture.submissions.len()), expected);
+}
+
+#[test]
+fn late_answer_gives_the_height_of_the_call_and_delays_no_submission() {
+    let mut fixture = start_watch_and_submission(20 * STEP);
+    let call_height = fixture.get_height();
+    fixture.advance_time(8 * STEP);
+    assert_eq!((poll_start(&mut fixture), fixture.submissions.len()), (None, 1));
+    fixture.advance_time(14 * STEP);
+    let height = poll_start(&mut fixture).unwrap();
+    assert!((call_height - 1..=call_height).contains(&height), "{height}, {call_height}");
+}
