@@ -151,12 +151,18 @@ export class MatchLoad {
   async #playTicks(game, number, prefix, clients) {
     const hasProgram = number % 2 === 0;
     const joinPlayer = (slot) =>
-      this.#joinMatch(clients, game.issueToken(slot, { mayCall: hasProgram, maySend: true }), {
-        presence: "presence_events",
-        message: "messages",
-      });
+      this.#joinMatch(
+        clients,
+        game.issueToken(slot, { mayCall: hasProgram, maySend: true, mayReadPrivate: true }),
+        {
+          presence: "presence_events",
+          message: "messages",
+        },
+      );
     const observeMatch = (activity, options) =>
-      this.#joinMatch(clients, game.issueObserverToken(options), { update: activity });
+      this.#joinMatch(clients, game.issueObserverToken({ ...options, mayReadPrivate: true }), {
+        update: activity,
+      });
     const [player, leaver] = await Promise.all([joinPlayer(1), joinPlayer(2)]);
     const replaceLeaver = async () => {
       await leaver.close();

@@ -126,8 +126,16 @@ public sealed class Delegation : IDisposable
 
     /// <summary>Signs a token with which a spectator reads and subscribes. It lasts an hour by default.</summary>
     /// <remarks>With a delay, which needs <c>Record</c>, it sees only committed states that are that old, through a relay.</remarks>
-    public string IssueObserverToken(TimeSpan? validity = null, TimeSpan? delay = null) =>
-        (string)driver.Call(Id, "issue_observer_token", new() { ["validity_ms"] = validity, ["delay_ms"] = delay })!;
+    /// <param name="validity">The time until the token expires.</param>
+    /// <param name="delay">The minimum age of the states that its holder sees.</param>
+    /// <param name="mayReadPrivate">Shows every private record. A delegation with any needs this or a delay.</param>
+    public string IssueObserverToken(TimeSpan? validity = null, TimeSpan? delay = null, bool mayReadPrivate = false) =>
+        (string)driver.Call(Id, "issue_observer_token", new()
+        {
+            ["validity_ms"] = validity,
+            ["delay_ms"] = delay,
+            ["may_read_private"] = mayReadPrivate,
+        })!;
 
     /// <summary>Switches to a deployed program without unlocking a record. Completes when a checkpoint has its upgrade.</summary>
     public Task ReplaceProgramAsync(string hash, CancellationToken cancellation = default) =>

@@ -45,11 +45,14 @@ public sealed class TokenRule
 /// <summary>A token allows guards, and only the changes that its rules list.</summary>
 public sealed class TokenOptions(params TokenRule[] rules)
 {
-    /// <summary>The records that the holder sees. The others look absent. All by default, private ones too.</summary>
+    /// <summary>The records that the holder sees. The others look absent. All by default.</summary>
     public KeySet? Readable { get; set; }
 
     /// <summary>Allows <see cref="Readable"/> to hide public records, which anyone can still read on the ledger.</summary>
     public bool FilterOnly { get; set; }
+
+    /// <summary>Shows every private record. A delegation with any needs this or <see cref="Readable"/>.</summary>
+    public bool MayReadPrivate { get; set; }
 
     public bool MayFinish { get; set; }
 
@@ -78,6 +81,7 @@ public sealed class TokenOptions(params TokenRule[] rules)
         ["may_finish"] = MayFinish,
         ["readable"] = Readable?.ToFields(),
         ["filter_only"] = FilterOnly,
+        ["may_read_private"] = MayReadPrivate,
         ["may_call"] = MayCall,
         ["may_send"] = MaySend,
         ["max_bytes"] = MaxBytes,

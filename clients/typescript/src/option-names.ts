@@ -84,6 +84,7 @@ export const DELEGATE_OPTIONS: OptionNames<DelegateOptions> = {
 
 export const OBSERVER_TOKEN_OPTIONS: OptionNames<ObserverTokenOptions> = {
   delayMs: 0,
+  mayReadPrivate: 0,
   validityMs: 0,
 };
 
@@ -94,6 +95,7 @@ export const TOKEN_OPTIONS: OptionNames<TokenOptions> = {
   maxBytes: 0,
   mayCall: 0,
   mayFinish: 0,
+  mayReadPrivate: 0,
   maySend: 0,
   operations: 0,
   readable: 0,

@@ -161,10 +161,12 @@ export interface TokenOptions {
   /** The records on which the holder may use `operations` without further restriction. */
   keys?: readonly string[];
   operations?: readonly ("patch" | "put" | "delete" | "add")[];
-  /** The records that the holder sees. The others look absent. All by default, private ones too. */
+  /** The records that the holder sees. The others look absent. All by default. */
   readable?: readonly string[] | KeySet;
   /** Allows `readable` to hide public records, which anyone can still read on the ledger. */
   filterOnly?: boolean;
+  /** Shows every private record. A delegation with any needs this or `readable`. */
+  mayReadPrivate?: boolean;
   mayFinish?: boolean;
   /** Allows inputs to the delegation's program. */
   mayCall?: boolean;
@@ -192,6 +194,8 @@ export interface RecordingOptions {
 export interface ObserverTokenOptions {
   /** The holder sees only committed states that are this old, through a relay. It needs `record`. */
   delayMs?: number;
+  /** Shows every private record. A delegation with any needs this or `delayMs`. */
+  mayReadPrivate?: boolean;
   /** An hour by default. */
   validityMs?: number;
 }

@@ -103,7 +103,7 @@ test("the token opens nothing on an executor, and reads no private record from t
     `delegations/${number}/watch`,
   ];
   const checkPath = async ({ http }, path) => {
-    const results = [tokens[0], game.issueObserverToken()].map((token) =>
+    const results = [tokens[0], game.issueObserverToken({ mayReadPrivate: true })].map((token) =>
       showsValue(`${http}/v1/${path}`, token),
     );
     assert.deepEqual(await Promise.all(results), [false, true], path);

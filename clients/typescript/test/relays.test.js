@@ -22,7 +22,9 @@ test("a spectator uses only relays, and takes the other when one fails", async (
     key: undefined,
     createSocket: (url) => hosts.add(new URL(url).host) && createSocket(url),
   });
-  const match = await spectator.join(game.issueObserverToken(), { subscribe: true });
+  const match = await spectator.join(game.issueObserverToken({ mayReadPrivate: true }), {
+    subscribe: true,
+  });
   const update = waitForEvent(match, "update");
   await game.apply(new Transaction().put("score", "1:0"));
   await update;

@@ -14,7 +14,8 @@ test("a reset holds on a successor and for private reads, and every owner's hand
   const key = "seat/hand";
   const game = await owner.delegate("seat", { keys: [key], privatePrefixes: ["seat/"] });
   const other = await (await createClient()).attach("seat", { slot: null });
-  const firstToken = game.issueToken(1, allowPut(key));
+  const options = allowPut(key, { mayReadPrivate: true });
+  const firstToken = game.issueToken(1, options);
   const first = await guest.join(firstToken);
   const applied = await put(first, key, "ann");
 
@@ -22,7 +23,7 @@ test("a reset holds on a successor and for private reads, and every owner's hand
   await assert.rejects(put(first, key, "late"), { code: "unauthorized" });
   await applied.committed;
   await other.read();
-  const second = await guest.join(other.issueToken(1, allowPut(key)));
+  const second = await guest.join(other.issueToken(1, options));
   assert.equal(await other.resetSlot(1, 0), 1);
   await assert.rejects(other.resetSlot(1, 5), { code: "invalid" });
   await put(second, key, "bob");
@@ -34,7 +35,7 @@ test("a reset holds on a successor and for private reads, and every owner's hand
   await game.resume();
   assert.equal((await second.closed).code, "unauthorized");
   await assert.rejects(guest.join(firstToken), { code: "unauthorized" });
-  await put(await guest.join(game.issueToken(1, allowPut(key))), key, "eve");
+  await put(await guest.join(game.issueToken(1, options)), key, "eve");
 });
 
 test("a renewed token outlives the first without a reconnect", async () => {

@@ -92,6 +92,18 @@ impl Privacy<'_> {
                 || held_keys.any(|key| key.starts_with(prefix) && !self.is_listed(key)))
     }
 
+    /// Refuses a token that reads all records, if any can be private.
+    pub fn check_all_public(self) -> Result<(), Error> {
+        if self.private_prefixes.is_empty() && *self.public == PublicKeys::All {
+            return Ok(());
+        }
+        Err(Error::Invalid(
+            "the token would read every private record of the delegation: give a player's token \
+             `readable` and an observer's a delay, or allow it with `may_read_private`"
+                .to_owned(),
+        ))
+    }
+
     /// Refuses a token's `readable` if it only seems to keep a record from the holder.
     pub fn check_readable(self, readable: &KeySet) -> Result<(), Error> {
         let is_private = |key: &str| self.private_prefixes.has_prefix_of(key);

@@ -15,7 +15,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
   const owner = await cluster.connect();
   const match = await owner.delegate("first", { keys: ["hand/ann"], privatePrefixes: ["hand/"] });
   const token = isControl
-    ? match.issueObserverToken(3000)
+    ? match.issueObserverToken({ validityMs: 3000, mayReadPrivate: true })
     : await cluster.runCommand("client", "reader-token", "--validity", "3s");
   const values = { HTTP: [], SDK: [] };
   await cluster.openEventStream("/v1/records/watch?prefix=hand/", token, (_, { records = [] }) =>

@@ -19,7 +19,8 @@ await runCase(async () => {
     autoResume: true,
   };
   const game = await (await cluster.connect()).delegate("match", options);
-  const issueToken = () => game.issueToken(1, { keys: ["hand"], operations: ["put"] });
+  const issueToken = () =>
+    game.issueToken(1, { keys: ["hand"], operations: ["put"], mayReadPrivate: true });
   const player = await cluster.createClient({ key: undefined }).join(issueToken());
 
   await cluster.stopNode("executor-1");

@@ -37,7 +37,10 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
   let connection;
   for (let slot = 1; slot < 64; slot++) {
     const rules = [{ allow: "put", keys: [keys[slot]] }];
-    const token = table.issueToken(slot, isControl ? { rules } : { rules, readable: [keys[slot]] });
+    const token = table.issueToken(
+      slot,
+      isControl ? { rules, mayReadPrivate: true } : { rules, readable: [keys[slot]] },
+    );
     connection = await Connection.open(
       cluster.getNode("executor-1").address,
       cluster.profile.chainId,

@@ -499,7 +499,9 @@ await runCase(async () => {
       if (value && match.endTime) value.close();
     };
     recordCall(match, "observe", () =>
-      spectator.join(owner.handle.issueObserverToken(), { subscribe: true }),
+      spectator.join(owner.handle.issueObserverToken({ mayReadPrivate: true }), {
+        subscribe: true,
+      }),
     ).then(({ value }) => value && trackHandle(match, value, "observer"));
     if (!options.replay && hasChance(0.6)) openPlayer();
     if (hasChance(0.3))

@@ -19,6 +19,7 @@ await runCase({ timeoutMs: 170_000, ignoresRejections: true }, async () => {
   ).committed;
   const token = match.issueToken(1, {
     rules: [{ allow: "put", prefixes: ["hand/ann/"] }],
+    mayReadPrivate: true,
     validityMs: isControl ? 600_000 : 4000,
   });
   const listing = await cluster.getJson("/v1/records/list?prefix=hand/", token);

@@ -314,10 +314,11 @@ export class Workload {
                 rules,
                 keys: MATCH_SUFFIXES.map(key),
                 operations: ["add"],
+                mayReadPrivate: true,
                 maxBytes: 200000,
                 bytesPerSecond: 4000000,
               })
-            : owner.handle.issueObserverToken();
+            : owner.handle.issueObserverToken({ mayReadPrivate: true });
           return this.players[playerHost].join(token, { subscribe: !slot || Math.random() < 0.5 });
         },
         { slot },

@@ -122,13 +122,13 @@ class Show {
   }
 
   async #watch(client, viewer, delayMs) {
-    const token = this.owner.issueObserverToken({ delayMs });
+    const token = this.owner.issueObserverToken({ delayMs, mayReadPrivate: true });
     const handle = await client.join(token, { subscribe: true }).catch(ignoreRefusal);
     if (handle) this.#observeHandle(handle, { viewer, delayMs, closesAtEnd: true });
   }
 
   async #readRecording(client, viewer, { delayMs, follow }) {
-    const token = delayMs && this.owner.issueObserverToken({ delayMs });
+    const token = delayMs && this.owner.issueObserverToken({ delayMs, mayReadPrivate: true });
     const { stream, addEntry } = this.#addStream({ viewer, delayMs, isRecording: true });
     const readFrames = async () => {
       for await (const frame of client.readRecording(this.name, { token, follow })) {
@@ -160,7 +160,7 @@ class Show {
       { allow: "put", keys: [stampKey] },
       { allow: "patch", keys: [marksKey] },
     ];
-    return this.owner.issueToken(slot, { rules, ...options });
+    return this.owner.issueToken(slot, { rules, mayReadPrivate: true, ...options });
   }
 
   async #join(viewer, slot, token, client = this.context.playerClient, options = {}) {

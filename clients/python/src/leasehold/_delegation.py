@@ -156,15 +156,24 @@ class Delegation:
         return str(self._call_method_now("issue_token", slot=slot, rules=rules, **arguments))
 
     def issue_observer_token(
-        self, *, validity_s: float | None = None, delay_s: float | None = None
+        self,
+        *,
+        validity_s: float | None = None,
+        delay_s: float | None = None,
+        may_read_private: bool = False,
     ) -> str:
         """Signs a token with which a spectator reads and subscribes. It lasts an hour by default.
 
         With `delay_s`, which needs `record`, it sees only committed states of that age, through
-        a relay.
+        a relay. It sees private records too, so they need a delay or `may_read_private`.
         """
         return str(
-            self._call_method_now("issue_observer_token", validity_s=validity_s, delay_s=delay_s)
+            self._call_method_now(
+                "issue_observer_token",
+                validity_s=validity_s,
+                delay_s=delay_s,
+                may_read_private=may_read_private,
+            )
         )
 
     async def renew_token(self, token: str) -> None:

@@ -98,9 +98,11 @@ class TokenRule:
 
 class TokenOptions(TypedDict, total=False):
     readable: Keys | None
-    """The records that the holder sees. The others look absent. All by default, private ones too."""
+    """The records that the holder sees. The others look absent. All by default."""
     filter_only: bool
     """Allows `readable` to hide public records, which anyone can still read on the ledger."""
+    may_read_private: bool
+    """Shows every private record. A delegation with any needs this or `readable`."""
     may_finish: bool
     may_call: bool
     """Allows inputs to the delegation's program."""

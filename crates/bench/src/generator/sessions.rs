@@ -156,6 +156,7 @@ impl<'a> Generator<'a> {
         };
         let options = TokenOptions {
             may_call: shape.has_program(),
+            may_read_private: true,
             max_bytes: u32::MAX,
             validity: duration,
             transactions_per_s: u32::MAX,

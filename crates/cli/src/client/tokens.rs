@@ -23,6 +23,9 @@ pub struct TokenArguments {
     /// The holder is an observer that sees the match this much later. It needs `delegate --record`.
     #[arg(long, conflicts_with_all = ["slot", "ScopeArguments"], value_parser = humantime::parse_duration)]
     delay: Option<Duration>,
+    /// The holder reads every private record. A delegation with any needs this, --read or --delay.
+    #[arg(long, conflicts_with_all = ["read", "read_prefix"])]
+    may_read_private: bool,
     /// The time after which the token expires.
     #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
     validity: Duration,
@@ -57,7 +60,7 @@ struct ScopeArguments {
     /// Transfer between the integers at offset 0, in this direction only.
     #[arg(long, value_names = ["SOURCE", "TARGET"], num_args = 2)]
     transfer: Vec<String>,
-    /// Read only these records. The default is all, the private ones included.
+    /// Read only these records. The default is all.
     #[arg(long, value_name = "KEY", num_args = 1..)]
     read: Vec<String>,
     /// Read only the records under these prefixes, and those of --read.
@@ -87,7 +90,7 @@ struct ScopeArguments {
 }
 
 impl ScopeArguments {
-    fn into_options(self, validity: Duration) -> Result<TokenOptions> {
+    fn into_options(self, validity: Duration, may_read_private: bool) -> Result<TokenOptions> {
         let lists = [
             (self.patch, Rule::patch as fn(KeySet) -> Rule),
             (self.put, Rule::put),
@@ -105,7 +108,7 @@ impl ScopeArguments {
             .filter(|set| *set != KeySet::default());
         if options.rules.is_empty()
             && readable.is_none()
-            && !(self.finish || self.call || self.send)
+            && !(self.finish || self.call || self.send || may_read_private)
         {
             return Err(Failure::from_usage(
                 "a token allows only what it lists: pass --patch KEY, --put KEY or another right",
@@ -115,6 +118,7 @@ impl ScopeArguments {
         Ok(TokenOptions {
             readable,
             is_filter_only: self.filter_only,
+            may_read_private,
             may_finish,
             may_call: self.call,
             may_send: self.send,
@@ -128,15 +132,29 @@ impl ScopeArguments {
 }
 
 pub(super) async fn issue_token(context: &Context, arguments: TokenArguments) -> Result {
-    let TokenArguments { number, slot, delay, validity, no_auto_revoke, scope, .. } = arguments;
-    let writer = slot.map(|slot| Ok::<_, Failure>((slot, scope.into_options(validity)?)));
+    let TokenArguments {
+        number,
+        slot,
+        delay,
+        validity,
+        no_auto_revoke,
+        may_read_private,
+        scope,
+        ..
+    } = arguments;
+    let delay = delay.unwrap_or_default();
+    let writer =
+        slot.map(|slot| Ok::<_, Failure>((slot, scope.into_options(validity, may_read_private)?)));
     let writer = writer.transpose()?;
     // `read_only` comes last, so that this handle itself reports nothing.
     let builder = context.client.attach_by_number(number).auto_revoke(!no_auto_revoke);
     let handle = builder.read_only().await?;
     let token = match writer {
         Some((slot, options)) => handle.issue_token(slot, &options)?,
-        None => handle.issue_delayed_token(delay.unwrap_or_default(), validity)?,
+        None if may_read_private && delay.is_zero() => {
+            handle.issue_private_observer_token(validity)?
+        }
+        None => handle.issue_delayed_token(delay, validity)?,
     };
     context.output.print_value(&json!({ "token": token }), |_| token.clone())
 }

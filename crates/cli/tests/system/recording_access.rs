@@ -86,7 +86,7 @@ fn a_filtered_token_reads_its_records_and_inputs_since_its_slots_reset() {
         };
         let old_holder = anonymous.with_token(&tokens[1])?;
         check_bob(&read_frames(&old_holder, "").await?, &all);
-        let observer = anonymous.with_token(game.issue_observer_token(TIMEOUT)?)?;
+        let observer = anonymous.with_token(game.issue_private_observer_token(TIMEOUT)?)?;
         assert_eq!(read_frames(&observer, "race").await?, all);
 
         // The state at the reset has only the previous player's values, so it is not served.

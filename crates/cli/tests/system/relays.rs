@@ -116,7 +116,7 @@ fn gives_the_events_of_a_direct_subscription_across_a_failover_a_revert_and_the_
         let builder = system.client.delegate("match").keys(["match/score"]).private("match/");
         let game = builder.standby(true).auto_resume(true).await?;
         wait_until("the standby", async || Ok(game.get_standby())).await?;
-        let token = game.issue_observer_token(VALIDITY)?;
+        let token = game.issue_private_observer_token(VALIDITY)?;
         let profile = system.get_profile();
         let mut spectators = [
             Spectator::join(&profile, &token).await?,
@@ -205,7 +205,7 @@ fn reports_a_rollback_that_the_next_relay_did_not_follow() {
     run_system(add_relays, async |system| {
         let builder = system.client.delegate("match").keys(["match/score"]).private("match/");
         let game = builder.checkpoint_interval(Duration::from_secs(30)).auto_resume(true).await?;
-        let token = game.issue_observer_token(VALIDITY)?;
+        let token = game.issue_private_observer_token(VALIDITY)?;
         let mut spectator = Spectator::join(&system.get_profile(), &token).await?;
         let applied = set_score(&game, 1).await?;
         game.request_checkpoint();
@@ -241,11 +241,11 @@ fn ends_a_spectator_with_its_token_and_keeps_the_others() {
     run_system(configure, async |system| {
         let builder = system.client.delegate("match").keys(["match/score"]).private("match/");
         let (game, profile) = (builder.await?, system.get_profile());
-        let short_token = game.issue_observer_token(Duration::from_secs(8))?;
+        let short_token = game.issue_private_observer_token(Duration::from_secs(8))?;
         // The relay subscribes with this token, and must outlast it.
         let mut expiring = Spectator::join(&profile, &short_token).await?;
         let mut renewed = Spectator::join(&profile, &short_token).await?;
-        renewed.handle.renew_token(game.issue_observer_token(VALIDITY)?).await?;
+        renewed.handle.renew_token(game.issue_private_observer_token(VALIDITY)?).await?;
 
         let sign_token = |key: &SigningKey| -> Result<String> {
             let token = leasehold_protocol::parse_token(short_token.as_bytes())?;
@@ -290,7 +290,8 @@ fn serves_no_update_without_blocks() {
         let builder = system.client.delegate("match").keys(["match/score"]).private("match/");
         let (game, profile) = (builder.await?, system.get_profile());
         let public_game = system.client.delegate("public").keys(["public"]).await?;
-        let mut private = Spectator::join(&profile, &game.issue_observer_token(VALIDITY)?).await?;
+        let mut private =
+            Spectator::join(&profile, &game.issue_private_observer_token(VALIDITY)?).await?;
         let mut public =
             Spectator::join(&profile, &public_game.issue_observer_token(VALIDITY)?).await?;
 

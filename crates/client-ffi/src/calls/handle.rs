@@ -86,7 +86,13 @@ pub fn create_handle_call(
             let mut validity = TokenOptions::default().validity;
             arguments.take_into("validity_ms", &mut validity)?;
             let delay = arguments.take_or("delay_ms", std::time::Duration::ZERO)?;
-            to_call(async move { handle.issue_delayed_token(delay, validity) })
+            let may_read_private = arguments.take_or("may_read_private", false)?;
+            to_call(async move {
+                match may_read_private && delay.is_zero() {
+                    true => handle.issue_private_observer_token(validity),
+                    false => handle.issue_delayed_token(delay, validity),
+                }
+            })
         }
         _ => return Ok(None),
     }))

@@ -16,6 +16,7 @@ pub fn read_token_options(arguments: &mut Arguments) -> Result<TokenOptions> {
     };
     arguments.take_into("rules", &mut options.rules)?;
     arguments.take_into("filter_only", &mut options.is_filter_only)?;
+    arguments.take_into("may_read_private", &mut options.may_read_private)?;
     arguments.take_into("may_finish", &mut options.may_finish)?;
     arguments.take_into("may_call", &mut options.may_call)?;
     arguments.take_into("may_send", &mut options.may_send)?;

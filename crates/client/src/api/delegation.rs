@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_protocol::{
-    Access, DelegationNumber, KeyList, Placement, Recipients, RecordIndex, Sequence, SlotIndex,
-    TokenOptions, iterate_slots,
+    self as protocol, Access, DelegationNumber, KeyList, Placement, Privacy, Recipients,
+    RecordIndex, Sequence, SlotIndex, TokenOptions, iterate_slots,
 };
 use tokio::sync::oneshot;
 
@@ -343,16 +343,23 @@ impl Delegation {
         scope.may_report = self.registration.allows_player_reports;
         scope.slot_generation = self.get_slot_generation(slot);
         if let Some(readable) = options.get_checked_readable() {
-            self.driver.update_core(|core, _| {
-                core.get_privacy(self.id).expect("the handle has opened").check_readable(readable)
-            })?;
+            self.check_privacy(|privacy| privacy.check_readable(readable))?;
+        } else if options.readable.is_none() && !options.may_read_private {
+            self.check_privacy(|privacy| privacy.check_all_public())?;
         }
         let origin = self.get_placement().assignment.origin;
         self.get_client().sign_token(Access::Writer { origin, slot, scope }, options.validity)
     }
 
     /// Signs a token with which [`Client::join`] reads and subscribes to the applied state.
+    /// It fails if the delegation has private records.
     pub fn issue_observer_token(&self, validity: Duration) -> Result<String> {
+        self.check_privacy(|privacy| privacy.check_all_public())?;
+        self.issue_private_observer_token(validity)
+    }
+
+    /// As [`issue_observer_token`](Self::issue_observer_token), and its holder reads every private record.
+    pub fn issue_private_observer_token(&self, validity: Duration) -> Result<String> {
         self.get_client().sign_token(
             Access::Observer { origin: self.get_placement().assignment.origin },
             validity,
@@ -373,6 +380,15 @@ impl Delegation {
         }
         let origin = self.get_placement().assignment.origin;
         self.get_client().sign_token(Access::DelayedObserver { origin, delay_ms }, validity)
+    }
+
+    fn check_privacy(
+        &self,
+        check: impl FnOnce(Privacy<'_>) -> Result<(), protocol::Error>,
+    ) -> Result<()> {
+        Ok(self.driver.update_core(|core, _| {
+            check(core.get_privacy(self.id).expect("the handle has opened"))
+        })?)
     }
 
     fn track_transaction(

@@ -15,11 +15,13 @@ pub struct TokenOptions {
     /// `Add` means any offset and both directions. `Transfer` needs a rule.
     pub operations: Option<Vec<OperationKind>>,
     pub rules: Vec<Rule>,
-    /// The records that the executor shows to the holder. `None` means all, the private ones
-    /// included. It must have every record that can be public, unless `is_filter_only`.
+    /// The records that the executor shows to the holder. `None` means all, which needs
+    /// `may_read_private` if any is private. It must have every record that can be public, unless `is_filter_only`.
     pub readable: Option<KeySet>,
     /// `readable` may hide public records, which the holder can still read on the ledger.
     pub is_filter_only: bool,
+    /// Without `readable`, the holder reads every private record.
+    pub may_read_private: bool,
     pub may_finish: bool,
     /// Allows calls of the delegation's program, whatever the program then writes.
     pub may_call: bool,
@@ -41,6 +43,7 @@ impl Default for TokenOptions {
             rules: Vec::new(),
             readable: None,
             is_filter_only: false,
+            may_read_private: false,
             may_finish: false,
             may_call: false,
             may_send: false,
@@ -67,7 +70,14 @@ impl TokenOptions {
     pub fn to_scope(&self) -> Result<Scope, Error> {
         let rules = merge_rules(self.expand_operations()?.into_iter().chain(self.rules.clone()));
         let Self { may_finish, may_call, may_send, .. } = *self;
-        if rules.is_empty() && self.readable.is_none() && !(may_finish || may_call || may_send) {
+        if self.may_read_private && self.readable.is_some() {
+            return Err(Error::Invalid(
+                "a token either reads all private records or has `readable`: pass only one"
+                    .to_owned(),
+            ));
+        }
+        let may_read = self.readable.is_some() || self.may_read_private;
+        if rules.is_empty() && !(may_read || may_finish || may_call || may_send) {
             return Err(Error::Invalid(
                 "a token allows only what it lists, and this one lists nothing: pass `rules`, or \
                  `keys` with `operations`, such as the player's key with the operation patch"
