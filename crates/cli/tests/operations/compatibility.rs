@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -82,6 +83,52 @@ fn continues_a_chain_of_cc5a119c() -> Result<()> {
 #[test]
 fn opens_a_deployment_and_a_backup_of_cc5a119c() -> Result<()> {
     open_deployment("cc5a119c", 16)
+}
+
+/// Its ledger nodes have merged their records into a store, and one is an archive.
+#[test]
+fn continues_a_chain_of_e22e18dc() -> Result<()> {
+    continue_chain("e22e18dc", 17)
+}
+
+#[test]
+fn opens_a_deployment_and_a_backup_of_e22e18dc() -> Result<()> {
+    open_deployment("e22e18dc", 16)
+}
+
+#[test]
+fn serves_the_history_and_the_recordings_of_e22e18dc() -> Result<()> {
+    let directory = extract_fixture("e22e18dc")?;
+    let read_text = |name: &str| fs::read_to_string(directory.path().join(name)).unwrap();
+    let chain = directory.path().join("chain");
+    let _cluster = Cluster::start(ClusterOptions {
+        executor_count: 0,
+        archive_count: 1,
+        history_retention: Some(Duration::from_hours(100 * 365 * 24)),
+        ..ClusterOptions::new(BINARY, &chain)
+    })?;
+    // Each run reverts the live delegations at a later height of its own.
+    let backup = State::read_snapshot(File::open(directory.path().join("chain.backup"))?)?;
+    let list_changes = |page: Value| {
+        let is_stored = |change: &&Value| change["height"].as_u64() <= Some(backup.get_height().0);
+        Vec::from_iter(page["changes"].as_array().unwrap().iter().filter(is_stored).cloned())
+    };
+    let expected = list_changes(serde_json::from_str(&read_text("changes.json"))?);
+    assert_eq!(expected.len(), 19);
+    let changes = list_changes(run_as_client(&chain, "changes --prefix snapshot/ --after 0"));
+    assert_fields_equal(&changes, &Value::from(expected).to_string());
+    let names = ["snapshot", "log"]
+        .map(|prefix| ["finished", "resumed", "program"].map(|name| format!("{prefix}/{name}")));
+    for (index, name) in names.as_flattened().iter().enumerate() {
+        let expected: Value =
+            serde_json::from_str(read_text("recordings.json").lines().nth(index).unwrap())?;
+        let recording = run_as_client(&chain, &format!("recording {name}"));
+        assert_fields_equal(
+            recording["frames"].as_array().unwrap(),
+            &expected["frames"].to_string(),
+        );
+    }
+    Ok(())
 }
 
 /// The state hash also covers what no command prints.
