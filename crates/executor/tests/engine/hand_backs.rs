@@ -251,3 +251,18 @@ fn returns_a_revoked_match_whose_standby_takes_over_during_an_overload() {
     cluster.run_blocks(10);
     assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]), "bug 371");
 }
+
+/// Bug 437, as in seed 50019928 of the simulator on `e22e18dc`. The standby has no replacement, and
+/// learns of the handover later than its primary.
+#[test]
+fn detaches_no_leaving_standby_that_is_asked_to_take_over() {
+    let (mut cluster, assignment) = revoke_match(b"applied");
+    let group = cluster.get_group(assignment);
+    let primary = &mut cluster.executors[PRIMARY];
+    primary.drops_credits = true;
+    let request = LedgerResponse::HandoverRequested(vec![(group.id, group.epoch)]);
+    primary.engine.handle_ledger_response(primary.leader, request, primary.now);
+    cluster.executors[STANDBY].engine.start_drain();
+    cluster.run_blocks(1);
+    assert_returned(&mut cluster, assignment, b"applied", "bug 437");
+}

@@ -300,7 +300,8 @@ impl Group {
                     .is_some_and(|height| context.height < height + PROMOTION_BLOCKS);
             let has_failed =
                 standby.monitor.poll_timeout(context, ping, isolation, false) && !may_be_promoted;
-            let is_overdue = standby.leaving_periods >= Some(MAX_LEAVING_PERIODS);
+            // One that is leaving takes over too, which a detachment would prevent.
+            let is_overdue = !is_yielding && standby.leaving_periods >= Some(MAX_LEAVING_PERIODS);
             // A stream that is still open keeps releasing outputs until the ledger has decided.
             if has_failed || (is_overdue && ping.poll_answer(context, &mut standby.min_ping_id)) {
                 tracing::warn!(group = %self.info.id, has_failed, "detaching the standby");
