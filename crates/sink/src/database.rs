@@ -1,27 +1,43 @@
-//! Connections to PostgreSQL, with libpq's `sslmode` and `sslrootcert`.
+//! Connections to PostgreSQL, from a URL as libpq reads it.
 
-use std::net::IpAddr;
-use std::sync::Arc;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use percent_encoding::percent_decode_str;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::CryptoProvider;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
-use tokio_postgres::config::{Host, SslMode};
+use rand::seq::SliceRandom;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+use tokio_postgres::config::{Host, LoadBalanceHosts};
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
+use tracing::warn;
 
+use crate::tls::TlsSettings;
+
+/// For each address, with its handshake, unless the URL has `connect_timeout`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection whose server has sent no packet for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_PORT: u16 = 5432;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot resolve the host name {0}")]
+pub struct LookupFailure(String);
 
 /// Where the database is, and how its identity is checked.
 pub struct Database {
+    servers: Vec<Server>,
+    /// It has no hosts, because the library would wait for the first one without a timeout.
     config: Config,
     tls: MakeRustlsConnect,
+}
+
+#[derive(Clone)]
+struct Server {
+    host: Host,
+    address: Option<IpAddr>,
+    port: u16,
 }
 
 impl Database {
@@ -35,19 +51,23 @@ impl Database {
         let rest = rest.replace('@', "%40");
         let (base, query) = rest.split_once('?').unwrap_or((&rest, ""));
         // The library knows neither `sslrootcert` nor the modes that verify.
-        let (mut mode, mut roots_path, mut others) = (None, None, Vec::new());
+        let (mut tls, mut addresses, mut others) =
+            (TlsSettings::from_environment(), vec![], vec![]);
         for parameter in query.split('&') {
             match parameter.split_once('=') {
-                Some(("sslmode", value)) => mode = Some(value),
+                Some(("sslmode", value)) => tls.mode = Some(value.to_owned()),
                 Some(("sslrootcert", value)) => {
-                    roots_path = Some(percent_decode_str(value).decode_utf8()?);
+                    tls.roots_path = Some(percent_decode_str(value).decode_utf8()?.into_owned());
                 }
+                Some(("host" | "hostaddr" | "port", _)) => addresses.push(parameter),
                 _ => others.push(parameter),
             }
         }
+        let (hosts, name) = base.split_once('/').unwrap_or((base, ""));
+        let servers =
+            list_servers(&format!("postgres://{hosts}?{}", addresses.join("&")).parse()?)?;
         let mut config: Config =
-            format!("postgres://{credentials}{base}?{}", others.join("&")).parse()?;
-        ensure!(!config.get_hosts().is_empty(), "it names no host");
+            format!("postgres://{credentials}/{name}?{}", others.join("&")).parse()?;
         if let Some(password) = password.filter(|_| config.get_password().is_none()) {
             config.password(password);
         }
@@ -56,31 +76,98 @@ impl Database {
         }
         config.keepalives_idle(SILENCE_TIMEOUT / 3).keepalives_interval(SILENCE_TIMEOUT / 6);
         config.tcp_user_timeout(SILENCE_TIMEOUT);
-        let is_local = config.get_hosts().iter().all(is_local_host)
-            && config.get_hostaddrs().iter().all(IpAddr::is_loopback);
-        let mode =
-            mode.unwrap_or(if is_local && roots_path.is_none() { "prefer" } else { "verify-full" });
-        let (ssl_mode, verifies) = match mode {
-            "disable" => (SslMode::Disable, false),
-            "prefer" => (SslMode::Prefer, roots_path.is_some()),
-            "require" => (SslMode::Require, roots_path.is_some()),
-            "verify-ca" | "verify-full" => (SslMode::Require, true),
-            _ => bail!("sslmode is {mode:?}, expected disable, prefer, require or verify-full"),
+        let is_local = |server: &Server| {
+            is_local_host(&server.host) && server.address.is_none_or(|ip| ip.is_loopback())
         };
+        let (ssl_mode, tls) = tls.create_config(servers.iter().all(is_local))?;
         config.ssl_mode(ssl_mode);
-        let roots = verifies.then(|| load_roots(roots_path.as_deref())).transpose()?;
-        Ok(Self { config, tls: MakeRustlsConnect::new(create_tls_config(roots)?) })
+        Ok(Self { servers, config, tls: MakeRustlsConnect::new(tls) })
     }
 
     /// The connection ends with the returned client.
     pub async fn connect(&self) -> Result<Client> {
-        let connect = tokio::time::timeout(CONNECT_TIMEOUT, self.config.connect(self.tls.clone()));
-        let result = connect.await.context("PostgreSQL does not answer")?;
-        let (client, connection) = result.context("cannot connect to PostgreSQL")?;
-        // The client's next request reports a failure.
-        tokio::spawn(connection);
-        Ok(client)
+        Ok(self.open_connection().await?.0)
     }
+
+    /// Tries each address of each host. Returns the client and its connection's task.
+    pub(crate) async fn open_connection(&self) -> Result<(Client, AbortHandle)> {
+        let mut errors = Vec::new();
+        for server in self.order_attempts(self.servers.clone()) {
+            let configs = self.resolve_server(&server).await.unwrap_or_else(|error| {
+                errors.push(error);
+                Vec::new()
+            });
+            for (address, config) in self.order_attempts(configs) {
+                let result = timeout(self.get_timeout(), config.connect(self.tls.clone())).await;
+                let error = match result {
+                    // The client's next request reports a failure.
+                    Ok(Ok((client, task))) => {
+                        return Ok((client, tokio::spawn(task).abort_handle()));
+                    }
+                    Ok(Err(error)) => anyhow!(error),
+                    Err(error) => anyhow!(error),
+                };
+                errors.push(error.context(format!("cannot connect to PostgreSQL at {address}")));
+            }
+        }
+        let last_error = errors.pop().context("no host has an address")?;
+        errors.iter().for_each(|error| warn!("{error:#}"));
+        Err(last_error)
+    }
+
+    /// Returns each address as text, with a configuration that has no other.
+    async fn resolve_server(&self, server: &Server) -> Result<Vec<(String, Config)>> {
+        let mut config = self.config.clone();
+        config.port(server.port);
+        let ips = match (&server.host, server.address) {
+            (Host::Unix(path), None) => {
+                config.host_path(path);
+                return Ok(vec![(path.display().to_string(), config)]);
+            }
+            (_, Some(ip)) => vec![ip],
+            (Host::Tcp(name), None) => {
+                let lookup = tokio::net::lookup_host((name.as_str(), server.port));
+                let result = timeout(self.get_timeout(), lookup).await;
+                let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+                result.context(LookupFailure(name.clone()))?.map(|address| address.ip()).collect()
+            }
+        };
+        if let Host::Tcp(name) = &server.host {
+            config.host(name);
+        }
+        let create_config = |ip: IpAddr| {
+            let mut config = config.clone();
+            config.hostaddr(ip);
+            (SocketAddr::new(ip, server.port).to_string(), config)
+        };
+        Ok(ips.into_iter().map(create_config).collect())
+    }
+
+    fn order_attempts<T>(&self, mut attempts: Vec<T>) -> Vec<T> {
+        if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            attempts.shuffle(&mut rand::rng());
+        }
+        attempts
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT)
+    }
+}
+
+fn list_servers(config: &Config) -> Result<Vec<Server>> {
+    let (hosts, addresses, ports) =
+        (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+    let host_count = hosts.len();
+    ensure!(host_count > 0, "it names no host");
+    ensure!([0, host_count].contains(&addresses.len()), "expected one hostaddr for each host");
+    ensure!([0, 1, host_count].contains(&ports.len()), "expected one port, or one for each host");
+    let create_server = |(index, host): (usize, &Host)| Server {
+        host: host.clone(),
+        address: addresses.get(index).copied(),
+        port: ports.get(index).or(ports.first()).copied().unwrap_or(DEFAULT_PORT),
+    };
+    Ok(hosts.iter().enumerate().map(create_server).collect())
 }
 
 fn is_local_host(host: &Host) -> bool {
@@ -88,69 +175,10 @@ fn is_local_host(host: &Host) -> bool {
     name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback())
 }
 
-fn load_roots(path: Option<&str>) -> Result<RootCertStore> {
-    if let Some(path) = path.filter(|&path| path != "system") {
-        return Ok(leasehold_net::load_roots(path.as_ref())?);
-    }
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    ensure!(!roots.is_empty(), "this system has no certificate authorities: set sslrootcert");
-    Ok(roots)
-}
-
-fn create_tls_config(roots: Option<RootCertStore>) -> Result<ClientConfig> {
-    let provider = leasehold_net::create_provider();
-    let builder = ClientConfig::builder_with_provider(provider.clone());
-    let builder = builder.with_safe_default_protocol_versions()?;
-    let builder = match roots {
-        Some(roots) => builder.with_root_certificates(roots),
-        None => builder.dangerous().with_custom_certificate_verifier(Arc::new(AnyServer(provider))),
-    };
-    Ok(builder.with_no_client_auth())
-}
-
-/// The meaning of `prefer` and `require` in libpq: the server only has to hold its certificate's key.
-#[derive(Debug)]
-struct AnyServer(Arc<CryptoProvider>);
-
-impl ServerCertVerifier for AnyServer {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer<'_>,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        let algorithms = &self.0.signature_verification_algorithms;
-        rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.signature_verification_algorithms.supported_schemes()
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use tokio_postgres::config::SslMode;
+
     use super::*;
 
     #[test]
@@ -178,9 +206,10 @@ mod tests {
     #[test]
     fn takes_no_credentials_from_the_query() {
         let url = "postgres://localhost/shop?sslmode=require&user=ann@example";
-        let config = Database::from_url(url, None).unwrap().config;
+        let Database { config, servers, .. } = Database::from_url(url, None).unwrap();
         assert_eq!((config.get_user(), config.get_dbname()), (Some("ann@example"), Some("shop")));
-        assert_eq!(config.get_hosts(), [Host::Tcp("localhost".to_owned())]);
+        let hosts = Vec::from_iter(servers.into_iter().map(|server| server.host));
+        assert_eq!(hosts, [Host::Tcp("localhost".to_owned())]);
         assert_eq!(config.get_ssl_mode(), SslMode::Require);
     }
 }

@@ -7,7 +7,11 @@
 mod database;
 mod metrics;
 mod mirror;
+mod rows;
+mod schema;
+mod session;
 mod table;
+mod tls;
 
 pub use database::Database;
 pub use metrics::SinkMetrics;

@@ -1,24 +1,25 @@
-//! The SQL of the mirror: the table of records, and the one row of its position.
+//! The transactions of the mirror, on the table of records and the one row of its position.
 
-use std::io::Write;
-use std::pin::pin;
+use std::cell::RefCell;
 use std::str::FromStr;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use futures_util::SinkExt;
-use leasehold_protocol::{ChainId, Change, ChangeBlock, Height};
-use tokio_postgres::{Client, Transaction};
+use anyhow::{Context, Result, bail};
+use leasehold_protocol::{ChainId, ChangeBlock, Height};
+use tokio_postgres::SimpleQueryRow;
+
+use crate::rows::{
+    MAX_STATEMENT_ROWS, REPLACE_ON_CONFLICT, format_delete, format_insert, split_changes,
+};
+use crate::schema::{TableConflict, create_tables};
+use crate::session::Session;
 
 /// PostgreSQL's 63 bytes, without the position table's suffix.
 const MAX_NAME_BYTES: usize = 54;
-const COLUMNS: &str = "key, value, version, delegation, held_credit, height";
+const IDENTITY_PREFIX: &str = "Leasehold sink: loaded into filenodes ";
 
-/// The table holds something else than this sink's records, which no retry changes.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}; drop that table, or pass another name with --table")]
-pub struct TableConflict(pub String);
+#[error("the position of {0} has {1} rows instead of 1")]
+pub struct InvalidRowCount(String, usize);
 
 /// It needs no escaping within double quotes.
 #[derive(Clone, Debug)]
@@ -54,179 +55,187 @@ pub struct Table {
     pub records: String,
     position: String,
     prefix: String,
+    /// Replaces the position table's comment for a role that may not write it.
+    last_identity: RefCell<Option<String>>,
 }
 
 /// A database transaction that has locked the position.
 pub struct Update<'a> {
     table: &'a Table,
-    transaction: Transaction<'a>,
+    session: &'a Session,
     /// `None` before the first load.
     pub position: Option<Position>,
+    pub identity: Identity,
+}
+
+/// The files of both tables. `TRUNCATE`, a new table and a restored dump change them, but so does
+/// `VACUUM FULL`. A comment stores them, because a column would break logical replicas and clients.
+pub struct Identity {
+    text: String,
+    /// Whether the rows may have changed since the last load without their position.
+    pub has_changed: bool,
+    needs_comment: bool,
 }
 
 impl Table {
     pub fn new(TableName(name): &TableName, prefix: &str) -> Self {
         let (records, position) = (format!("\"{name}\""), format!("\"{name}_position\""));
-        Self { records, position, prefix: prefix.to_owned() }
+        Self { records, position, prefix: prefix.to_owned(), last_identity: RefCell::default() }
     }
 
     /// Creates what is missing. Without the records, the position starts again.
-    pub async fn create_tables(&self, client: &mut Client) -> Result<()> {
+    pub async fn prepare_tables(&self, session: &Session) -> Result<()> {
         let Self { records, position, .. } = self;
-        let transaction = client.transaction().await?;
         // `CREATE TABLE` fails beside a concurrent one.
-        transaction.execute("SELECT pg_advisory_xact_lock(hashtext($1))", &[records]).await?;
-        let query = "SELECT to_regclass($1) IS NOT NULL, to_regclass($2) IS NOT NULL";
-        let row = transaction.query_one(query, &[records, position]).await?;
-        let (has_records, has_position): (bool, bool) = (row.get(0), row.get(1));
-        if has_records && has_position {
-            return Ok(());
+        let lock = format!("SELECT pg_advisory_xact_lock(hashtext('{records}'))");
+        session.begin_transaction(&lock).await?;
+        let had_records =
+            session.has_rows(&format!("SELECT WHERE to_regclass('{records}') IS NOT NULL")).await?;
+        create_tables(session, records, position).await?;
+        let (rows, identity) = self.parse_state(session.execute(&self.format_lock()).await?)?;
+        let is_emptied = !had_records
+            || identity.has_changed && !session.has_rows(&format!("SELECT FROM {records}")).await?;
+        if !is_emptied {
+            rows.iter().try_for_each(|row| self.verify_prefix(row))?;
         }
-        if has_records {
-            let rows = transaction.query(&format!("SELECT FROM {records} LIMIT 1"), &[]).await?;
-            let problem = format!("{records} has rows, and {position} does not exist");
-            ensure!(rows.is_empty(), TableConflict(problem));
-        }
-        // A key may contain NUL, which `text` refuses.
-        let statements = format!(
-            "CREATE TABLE IF NOT EXISTS {records} (
-                key bytea PRIMARY KEY, value bytea, version text, delegation bigint,
-                held_credit numeric(20) NOT NULL, height bigint NOT NULL);
-            CREATE TABLE IF NOT EXISTS {position} (
-                prefix bytea, chain_id text, height bigint, updated_at timestamptz);
-            DELETE FROM {position}; INSERT INTO {position} DEFAULT VALUES"
-        );
-        transaction.batch_execute(&statements).await?;
-        Ok(transaction.commit().await?)
+        let reset = match rows.len() {
+            1 if !is_emptied => String::new(),
+            // A sink that waits for this row would find none after a `DELETE`.
+            1 => format!("UPDATE {position} SET prefix = NULL, chain_id = NULL, height = NULL;"),
+            // `pg_restore` adds its row to that of a running sink.
+            _ => format!("DELETE FROM {position}; INSERT INTO {position} DEFAULT VALUES;"),
+        };
+        session.execute(&(reset + "COMMIT")).await.map(drop)
     }
 
-    /// If the sink sends nothing for `idle_timeout`, the server releases the lock for other sinks.
-    pub async fn start_update<'a>(
-        &'a self,
-        client: &'a mut Client,
-        idle_timeout: Duration,
-    ) -> Result<Update<'a>> {
-        let Self { records, position, prefix } = self;
-        let transaction = client.transaction().await?;
-        let timeout_ms = idle_timeout.as_millis();
-        // The query fails if the table was dropped, even while no record changes.
-        let setting = format!(
-            "SET LOCAL idle_in_transaction_session_timeout = {timeout_ms}; SELECT FROM {records} LIMIT 0"
-        );
-        let query = format!("SELECT prefix, chain_id, height FROM {position} FOR UPDATE");
-        let ((), rows) = tokio::try_join!(
-            transaction.batch_execute(&setting),
-            transaction.query_typed(&query, &[])
-        )?;
-        let [row] = &rows[..] else {
-            let problem = format!("the position of {records} has {} rows instead of 1", rows.len());
-            return Err(TableConflict(problem).into());
+    pub async fn start_update<'a>(&'a self, session: &'a Session) -> Result<Update<'a>> {
+        let rows = session.begin_transaction(&self.format_lock()).await?;
+        let (rows, identity) = self.parse_state(rows)?;
+        let [row] = &rows[..] else { bail!(InvalidRowCount(self.records.clone(), rows.len())) };
+        self.verify_prefix(row)?;
+        let parse_position = |(chain_id, height): (&str, &str)| {
+            anyhow::Ok(Position { chain_id: chain_id.parse()?, height: Height(height.parse()?) })
         };
-        let stored_prefix = row.try_get::<_, Option<&[u8]>>(0)?.map(String::from_utf8_lossy);
-        if let Some(other) = stored_prefix.filter(|stored| stored != prefix) {
-            bail!(TableConflict(format!("{records} mirrors the prefix {other:?}")));
+        let stored = row.get(1).zip(row.get(2)).map(parse_position).transpose();
+        let position = stored.with_context(|| format!("{} is corrupt", self.position))?;
+        if position.is_some() && !identity.has_changed {
+            self.last_identity.replace(Some(identity.text.clone()));
         }
-        let stored = row.try_get::<_, Option<&str>>(1)?.zip(row.try_get::<_, Option<i64>>(2)?);
-        let parse_position = |(chain_id, height): (&str, i64)| {
-            anyhow::Ok(Position { chain_id: chain_id.parse()?, height: Height(height.try_into()?) })
+        Ok(Update { table: self, session, position, identity })
+    }
+
+    /// The statements lock both tables, so that the identity stays the same until the commit. They
+    /// return the position's rows, and then one row of the identity.
+    fn format_lock(&self) -> String {
+        let Self { records, position, .. } = self;
+        format!(
+            "SELECT FROM {records} LIMIT 0;
+            SELECT encode(prefix, 'hex'), chain_id, height FROM {position} LIMIT 100 FOR UPDATE;
+            WITH RECURSIVE tables (id) AS (
+                VALUES ('{records}'::regclass::oid), ('{position}'::regclass::oid)
+                UNION SELECT inhrelid FROM pg_inherits, tables WHERE inhparent = id)
+            SELECT (SELECT string_agg(pg_relation_filenode(id)::text, ' ' ORDER BY id) FROM tables),
+                obj_description(oid, 'pg_class'), pg_has_role(relowner, 'USAGE')
+            FROM pg_class WHERE oid = '{position}'::regclass"
+        )
+    }
+
+    /// Returns the position's rows and the identity, from the result of `format_lock`.
+    fn parse_state(
+        &self,
+        mut rows: Vec<SimpleQueryRow>,
+    ) -> Result<(Vec<SimpleQueryRow>, Identity)> {
+        let row = rows.pop().context("PostgreSQL returned no identity of the tables")?;
+        let text = row.try_get(0)?.unwrap_or_default();
+        let comment = row.try_get(1)?.and_then(|comment| comment.strip_prefix(IDENTITY_PREFIX));
+        let last_identity = self.last_identity.borrow();
+        // Release 0.2.0 stored none.
+        let known = Vec::from_iter(comment.into_iter().chain(last_identity.as_deref()));
+        let identity = Identity {
+            text: text.to_owned(),
+            has_changed: !known.is_empty() && !known.contains(&text),
+            needs_comment: comment != Some(text) && row.try_get(2)? == Some("t"),
         };
-        let stored = stored.map(parse_position).transpose();
-        let position = stored.with_context(|| format!("{position} is corrupt"))?;
-        Ok(Update { table: self, transaction, position })
+        Ok((rows, identity))
+    }
+
+    fn verify_prefix(&self, row: &SimpleQueryRow) -> Result<()> {
+        let stored = row.get(0).map(hex::decode).transpose()?;
+        if let Some(other) = stored.filter(|stored| stored != self.prefix.as_bytes()) {
+            let other = String::from_utf8_lossy(&other);
+            bail!(TableConflict(format!("{} mirrors the prefix {other:?}", self.records)));
+        }
+        Ok(())
     }
 }
 
 impl Update<'_> {
     /// Unlike `TRUNCATE`, this lets readers see the previous rows until the commit.
     pub async fn delete_records(&self) -> Result<()> {
-        Ok(self.transaction.batch_execute(&format!("DELETE FROM {}", self.table.records)).await?)
+        let (records, mut start) = (&self.table.records, String::new());
+        loop {
+            let remainder = format!("FROM {records} WHERE key >= decode('{start}', 'hex')");
+            let query = format!(
+                "SELECT encode(key, 'hex') {remainder} ORDER BY key OFFSET {MAX_STATEMENT_ROWS} LIMIT 1"
+            );
+            let rows = self.session.execute(&query).await?;
+            let Some(end) = rows.first().and_then(|row| row.get(0)) else {
+                return self.session.execute(&format!("DELETE {remainder}")).await.map(drop);
+            };
+            let statement = format!("DELETE {remainder} AND key < decode('{end}', 'hex')");
+            self.session.execute(&statement).await?;
+            start = end.to_owned();
+        }
     }
 
     /// The table must have none of the keys.
-    pub async fn copy_records(&self, block: &ChangeBlock) -> Result<()> {
-        let mut rows = Vec::new();
-        for change in &block.changes {
-            append_row(&mut rows, change, block.height)?;
+    pub async fn insert_records(&self, block: &ChangeBlock) -> Result<()> {
+        for part in split_changes(&block.changes) {
+            let statement = format_insert(&self.table.records, &Vec::from_iter(part), block.height);
+            self.session.execute(&statement).await?;
         }
-        let statement = format!("COPY {} ({COLUMNS}) FROM STDIN", self.table.records);
-        let mut sink = pin!(self.transaction.copy_in(&statement).await?);
-        sink.send(Bytes::from(rows)).await?;
-        sink.finish().await?;
         Ok(())
     }
 
     pub async fn apply_block(&self, block: &ChangeBlock) -> Result<()> {
         let records = &self.table.records;
-        let (removed, present): (Vec<_>, Vec<_>) =
-            block.changes.iter().partition(|change| change.is_removal());
-        if !removed.is_empty() {
-            let keys = Vec::from_iter(removed.iter().map(|change| change.key.as_bytes()));
-            let statement = format!("DELETE FROM {records} WHERE key = ANY($1)");
-            self.transaction.execute(&statement, &[&keys]).await?;
+        for part in split_changes(&block.changes) {
+            let (removed, present): (Vec<_>, Vec<_>) =
+                part.iter().partition(|change| change.is_removal());
+            if !removed.is_empty() {
+                self.session.execute(&format_delete(records, &removed)).await?;
+            }
+            if !present.is_empty() {
+                let statement = format_insert(records, &present, block.height);
+                self.session.execute(&(statement + REPLACE_ON_CONFLICT)).await?;
+            }
         }
-        if present.is_empty() {
-            return Ok(());
-        }
-        let changes = || present.iter();
-        let keys = Vec::from_iter(changes().map(|change| change.key.as_bytes()));
-        let values = Vec::from_iter(changes().map(|change| change.value.as_deref()));
-        let versions = Vec::from_iter(changes().map(|change| Some(change.version?.to_string())));
-        let delegations = Vec::from_iter(changes().map(|change| Some(change.delegation?.0 as i64)));
-        let credits = Vec::from_iter(changes().map(|change| change.held_credit.to_string()));
-        let statement = format!(
-            "INSERT INTO {records} ({COLUMNS})
-            SELECT *, $6::bigint
-            FROM unnest($1::bytea[], $2::bytea[], $3::text[], $4::bigint[], $5::text[]::numeric[])
-            ON CONFLICT (key) DO UPDATE SET value = excluded.value, version = excluded.version,
-                delegation = excluded.delegation, held_credit = excluded.held_credit,
-                height = excluded.height"
-        );
-        let height = block.height.0 as i64;
-        let parameters = [
-            &keys as _,
-            &values as _,
-            &versions as _,
-            &delegations as _,
-            &credits as _,
-            &height as _,
-        ];
-        self.transaction.execute(&statement, &parameters).await?;
         Ok(())
+    }
+
+    /// Returns whether another session waits for a lock of this one. It restarts the idle timeout.
+    pub async fn is_blocking(&self) -> Result<bool> {
+        let query = "SELECT FROM pg_locks
+            WHERE NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid))";
+        self.session.has_rows(query).await
     }
 
     pub async fn commit_position(self, Position { chain_id, height }: Position) -> Result<()> {
         let (position, prefix) = (&self.table.position, hex::encode(&self.table.prefix));
-        let statement = format!(
+        let mut statements = format!(
             "UPDATE {position} SET prefix = decode('{prefix}', 'hex'), chain_id = '{chain_id}',
-                height = {height}, updated_at = now()"
+                height = {height}, updated_at = now();"
         );
-        self.transaction.batch_execute(&statement).await?;
-        Ok(self.transaction.commit().await?)
-    }
-}
-
-/// Appends a line in the text format of `COPY`.
-fn append_row(rows: &mut Vec<u8>, change: &Change, height: Height) -> std::io::Result<()> {
-    const NULL: &str = r"\N";
-    for bytes in [Some(change.key.as_bytes()), change.value.as_deref()] {
-        match bytes {
-            Some(bytes) => {
-                rows.extend_from_slice(br"\\x");
-                let start = rows.len();
-                rows.resize(start + 2 * bytes.len(), 0);
-                hex::encode_to_slice(bytes, &mut rows[start..]).map_err(std::io::Error::other)?;
-                rows.push(b'\t');
-            }
-            None => write!(rows, "{NULL}\t")?,
+        let Identity { text, needs_comment, .. } = self.identity;
+        if needs_comment {
+            statements += &format!("COMMENT ON TABLE {position} IS '{IDENTITY_PREFIX}{text}';");
         }
+        self.session.execute(&(statements + "COMMIT")).await?;
+        self.table.last_identity.replace(Some(text));
+        Ok(())
     }
-    match change.version {
-        Some(version) => write!(rows, "{version}\t")?,
-        None => write!(rows, "{NULL}\t")?,
+
+    pub async fn roll_back(self) -> Result<()> {
+        self.session.execute("ROLLBACK").await.map(drop)
     }
-    match change.delegation {
-        Some(number) => write!(rows, "{number}\t")?,
-        None => write!(rows, "{NULL}\t")?,
-    }
-    writeln!(rows, "{}\t{height}", change.held_credit)
 }
