@@ -12,7 +12,7 @@ use leasehold_protocol::{
 };
 use serde_json::json;
 
-use super::output::{Result, format_outcome, format_rows, format_table, format_variant};
+use super::output::{Failure, Result, format_outcome, format_rows, format_table, format_variant};
 use super::records::{PAYMENT_NAMES, parse_payments};
 use super::replacement::resume_with_change;
 use super::{Context, NoArguments};
@@ -166,7 +166,7 @@ impl From<PlacementOptions> for Placement {
 
 pub(super) async fn delegate_records(context: &Context, arguments: DelegateArguments) -> Result {
     let name = arguments.name.unwrap_or_else(|| format!("cli/{:016x}", rand::random::<u64>()));
-    let mut builder = (context.client.delegate(name).keys(arguments.keys))
+    let mut builder = (context.client.delegate(&name).keys(arguments.keys))
         .placement(arguments.placement.into())
         .duration(arguments.duration)
         .checkpoint_interval(arguments.interval)
@@ -209,7 +209,15 @@ pub(super) async fn delegate_records(context: &Context, arguments: DelegateArgum
     for (source, target, amount) in parse_payments(&arguments.payments.refunds)? {
         builder = builder.refund(source, target, amount);
     }
-    print_result(context, builder.detached().await?.assignment.number).await
+    let info = builder.detached().await.map_err(|error| {
+        let mut failure = Failure::from(error);
+        // The process exits, so only a repetition can find a delegation that it may have created.
+        if failure.0.code == "outcome_unknown" {
+            failure.0.message += &format!("; repeat the command with --name {name}");
+        }
+        failure
+    })?;
+    print_result(context, info.assignment.number).await
 }
 
 pub(super) async fn show_delegation(context: &Context, argument: NumberArgument) -> Result {

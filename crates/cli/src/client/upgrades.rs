@@ -96,7 +96,10 @@ pub(super) async fn replace_program(context: &Context, arguments: ReplaceArgumen
     // An open outcome matters more than a refusal.
     if let Some(error) = errors.iter().min_by_key(|error| error.get_code() != "outcome_unknown") {
         let message = format!("{summary}; {} did not switch, such as: {error}", errors.len());
-        return Err(Failure::new(error.get_code(), message));
+        // Any other code would tell a script that no match has changed.
+        let has_effect = switched + awaiting_resume > 0;
+        let code = if has_effect { "outcome_unknown" } else { error.get_code() };
+        return Err(Failure::new(code, message));
     }
     let result =
         json!({ "switched": switched, "awaiting_resume": awaiting_resume, "ended": ended });

@@ -1,7 +1,8 @@
 //! The feed of settled changes and a key's history, which archives serve.
 
 use leasehold_client_core::{ChangeCursor, Reply};
-use leasehold_protocol::{Answer, ChangeBlock, Consistency, Height, HistoryQuery, Query};
+use leasehold_protocol::Error::Unavailable;
+use leasehold_protocol::{Answer, ChangeBlock, Consistency, Height, HistoryQuery, Query, Time};
 
 use crate::driver::ReplyReceiver;
 use crate::{ChangeBatch, Client, Error, ReadOptions, Result};
@@ -58,11 +59,21 @@ pub struct ChangeFeed {
     client: Client,
     cursor: ChangeCursor,
     next_page: Option<ReplyReceiver>,
+    /// When `next_page` was requested, until a caller waits for it.
+    prefetch_time: Option<Time>,
+    /// Whether most of the timeout of `next_page` passed without a caller, who may have blocked the runtime.
+    is_wait_late: bool,
 }
 
 impl ChangeFeed {
     fn new(client: &Client, cursor: ChangeCursor) -> Self {
-        Self { client: client.clone(), cursor, next_page: None }
+        Self {
+            client: client.clone(),
+            cursor,
+            next_page: None,
+            prefetch_time: None,
+            is_wait_late: false,
+        }
     }
 
     /// Waits for the next batch. Fails with `Gap` if no archive retains it, with `ChainMismatch` or
@@ -73,15 +84,23 @@ impl ChangeFeed {
             if let Some(batch) = self.cursor.take_batch() {
                 return Ok(batch);
             }
-            let Self { client, cursor, next_page } = self;
+            let Self { client, cursor, next_page, prefetch_time, is_wait_late } = self;
+            if let Some(time) = prefetch_time.take() {
+                *is_wait_late = client.driver.read_clock() > time + client.request.timeout / 2;
+            }
             let reply = next_page.get_or_insert_with(|| client.request_page(cursor.create_query()));
             let reply = reply.await.unwrap_or_else(|_| Err(Error::unexpected_response()));
             *next_page = None;
+            if std::mem::take(is_wait_late) && matches!(reply, Err(Error::Refused(Unavailable(_))))
+            {
+                continue;
+            }
             let Reply::Answer(_, Answer::History(page)) = reply? else {
                 return Err(Error::unexpected_response());
             };
             cursor.add_page(page);
             *next_page = Some(client.request_page(cursor.create_query()));
+            *prefetch_time = Some(client.driver.read_clock());
         }
     }
 
