@@ -53,15 +53,15 @@ whole, and keeps the original for 40 blocks. So each block also has these quotas
 | Quota per block | Size | How it is kept |
 |---|---|---|
 | Processor time of clients' transactions, also of failed ones | 120 ms | The leader measures each one. |
-| Records that clients' transactions load from disk | 40,000 | A transaction waits in its queue until they are loaded. A leader hands over if its disk takes 3 s for that, or if stalled writes to its store defer transactions. |
+| Records that clients' transactions load from disk | 40,000, where each KiB counts as another | A transaction waits in its queue until they are loaded, which the flows take turns at. A leader hands over if its disk takes 3 s for that, or if stalled writes to its store defer transactions. |
 | Records that clients' transactions replace, and 256 bytes for each | The chain's [limit in memory](../../docs/reference/quotas.md) / 176: 93 MiB by default | The same. It pauses while 44 times as much, and at least 88 full blocks, has not reached the disk. |
-| Values of the delegations that have a checkpoint | That limit / 88: 186 MiB by default. Always 192 MiB for final checkpoints. | A checkpoint spends at least its share of the quota as a share of the block's credits, and never more than a rewrite of all its records. |
+| Values of the delegations that have a checkpoint. With key changes, also their keys and 256 bytes for each change. | That limit / 88: 186 MiB by default. Always 192 MiB for final checkpoints. | A checkpoint spends at least its share of the quota as a share of the block's credits, and never more than a rewrite of the largest delegation. |
 
 Both byte quotas are at most 192 MiB, and at least the bytes that a block carries (3.2 MB).
 
 A principal's transactions in one class are a *flow*. What a flow uses is its debt, and each block repays three quarters of a quota, evenly
-between the flows. A flow that owes that much waits, and its queue then fills and answers `overloaded`. All flows wait while together they owe
-a block's processor time. Expiries, renewals, failovers and commits never wait for these quotas.
+between the flows. A flow that owes that much waits, and its queue then fills and answers `overloaded`. While the flows together owe
+a block's processor time or reads, only the classes that owe less than a fifth of that continue. Expiries, renewals, failovers and commits never wait for these quotas.
 
 While the flows together owe 8 blocks' bytes, and at least 128 MiB, only small transactions run. The leader measures each in a trial, and admits it if it
 fits into half of what is free of a *reserve*. The reserve is an eighth of that limit, and each block restores a quarter of the quota to it.

@@ -15,12 +15,14 @@ use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::revoke_budget::{MAX_BLOCK_TIME, SLOW_PUBLICATION_TIME, TAKEOVER_TIME};
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{
-    Error, Height, NodeIndex, Time, TransactionId, TransactionKind, WriteCredit,
+    Error, Height, NodeIndex, PrincipalId, SignedTransaction, Time, TransactionId, TransactionKind,
+    WriteCredit,
 };
 
 use crate::builder::{Allotment, Builder, CpuClock, OPEN_DURATION, OpenBlock, Outcome};
 use crate::execution_timer::ExecutionTimer;
-use crate::prefetch::{Announcement, Ticket, create_prefetches};
+use crate::prefetch::{Announcement, Prefetch, create_prefetches};
+use crate::prefetch_queue::PrefetchQueue;
 use crate::{BlockRecord, Class, Command, Output, PerClass, Requester, View};
 
 /// After a commit, the least time for the executors to report their demand.
@@ -90,6 +92,7 @@ pub(crate) struct Leader {
     has_new_commits: bool,
     execution_timer: ExecutionTimer,
     announcement: Announcement,
+    prefetches: PrefetchQueue,
     /// Has every transaction that is queued, or executed in a block that has not committed.
     waiters: BTreeMap<TransactionId, Vec<Waiter>>,
 }
@@ -111,6 +114,7 @@ impl Leader {
             has_new_commits: false,
             execution_timer: ExecutionTimer::default(),
             announcement: Announcement::default(),
+            prefetches: PrefetchQueue::default(),
             waiters: BTreeMap::new(),
         }
     }
@@ -146,33 +150,22 @@ impl Leader {
             Command::Submit { requester, principal, transaction } => {
                 let waiter = Waiter { requester, needs_receipt: true };
                 if self.add_waiter(transaction.id, waiter, outputs) {
-                    let (id, reads) = (transaction.id, state.list_reads([&transaction]));
-                    let ticket = Ticket::default();
-                    let prefetches = ticket.create_prefetches(&reads);
-                    let refused = self.builder.enqueue_transaction(
-                        now,
-                        state,
-                        principal,
-                        transaction,
-                        ticket,
-                    );
-                    if refused.iter().all(|(refused_id, _)| *refused_id != id) {
-                        outputs.extend(prefetches);
-                        self.announce_reads(&reads, outputs);
-                    }
-                    self.release_outcomes(refused, outputs);
+                    self.enqueue_transaction(now, state, principal, transaction, outputs);
                 }
             }
             Command::Commit { requester, lease, transaction, is_renewal, .. } => {
-                // A commit does not wait for its prefetches.
-                let (id, reads) = (transaction.id, state.list_reads([&transaction]));
-                outputs.extend(create_prefetches(&reads, None));
-                self.announce_reads(&reads, outputs);
                 self.has_new_commits = true;
-                if self.add_waiter(id, Waiter { requester, needs_receipt: false }, outputs)
-                    && let Err(error) = self.builder.enqueue_commit(lease, transaction, is_renewal)
-                {
-                    self.release_outcomes(vec![(id, Err(error))], outputs);
+                let id = transaction.id;
+                if self.add_waiter(id, Waiter { requester, needs_receipt: false }, outputs) {
+                    let reads = state.list_reads([&transaction]);
+                    match self.builder.enqueue_commit(lease, transaction, is_renewal) {
+                        // A commit does not wait for its prefetches.
+                        Ok(()) => {
+                            outputs.extend(create_prefetches(&reads));
+                            self.announce_reads(&reads, outputs);
+                        }
+                        Err(error) => self.release_outcomes(vec![(id, Err(error))], outputs),
+                    }
                 }
             }
             Command::Upload { .. } | Command::Confirm { .. } | Command::LimitSegments => {}
@@ -188,6 +181,45 @@ impl Leader {
                 outputs.extend(self.builder.address_responses([(lease, response)]));
             }
             Command::Detach { connection, lease } => self.builder.cancel_demand(lease, connection),
+        }
+    }
+
+    fn enqueue_transaction(
+        &mut self,
+        now: Time,
+        state: &State,
+        principal: PrincipalId,
+        transaction: SignedTransaction,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        let kind = transaction.transaction.body.get_kind();
+        let flow = (Class::classify(kind, transaction.get_footprint()), principal);
+        let (reads, ticket) =
+            (state.list_reads([&transaction]), self.prefetches.create_ticket(flow));
+        let handle = ticket.create_handle();
+        let refused = self.builder.enqueue_transaction(now, state, principal, transaction, ticket);
+        // A refusal has dropped the ticket.
+        if handle.strong_count() > 0 {
+            let prefetches = self.prefetches.add_reads(now, flow, &handle, &reads);
+            self.start_prefetches(prefetches, outputs);
+        }
+        self.release_outcomes(refused, outputs);
+    }
+
+    pub fn get_prefetch_deadline(&self) -> Option<Time> {
+        self.prefetches.get_deadline()
+    }
+
+    pub fn poll_prefetches(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
+        let prefetches = self.prefetches.poll_prefetches(now);
+        self.start_prefetches(prefetches, outputs);
+    }
+
+    /// The other nodes learn of each only now, so they read at the same pace.
+    fn start_prefetches(&mut self, prefetches: Vec<Prefetch>, outputs: &mut VecDeque<Output>) {
+        for prefetch in prefetches {
+            prefetch.get_reads().inspect(|reads| self.announce_reads(reads, outputs));
+            outputs.push_back(Output::Prefetch(prefetch));
         }
     }
 
@@ -300,6 +332,7 @@ impl Leader {
                 (Phase::Idle(now), is_slow.then_some(self.open_time));
             self.builder.record_publication(now, state);
             self.release_outcomes(outcomes, outputs);
+            self.prefetches.remove_idle_flows();
             self.announce_reads(&ReadSet::default(), outputs);
         }
     }

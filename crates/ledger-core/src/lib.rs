@@ -14,6 +14,7 @@ mod liveness;
 mod message;
 mod peer_message;
 mod prefetch;
+mod prefetch_queue;
 mod preview;
 mod relay;
 mod sequencer;

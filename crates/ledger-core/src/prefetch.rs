@@ -26,56 +26,80 @@ const ANNOUNCEMENT_BYTES: usize = 16 << 10;
 pub struct Prefetch {
     /// `None` for the cleanup.
     reads: Option<ReadSet>,
-    ticket: Option<Weak<AtomicUsize>>,
+    /// With its slot of the `PrefetchQueue`.
+    ticket: Option<(TicketHandle, Arc<()>)>,
 }
 
 impl Prefetch {
-    /// The queue of transactions bounds the number of these. A driver may drop any other.
+    pub(crate) fn for_ticket(reads: ReadSet, ticket: TicketHandle, slot: Arc<()>) -> Self {
+        Self { reads: Some(reads), ticket: Some((ticket, slot)) }
+    }
+
+    pub(crate) fn get_reads(&self) -> Option<&ReadSet> {
+        self.reads.as_ref()
+    }
+
+    /// The leader bounds the number of these. A driver may drop any other.
     pub fn is_awaited(&self) -> bool {
         self.ticket.is_some()
     }
 
     /// `state` is the latest published one.
     pub fn run(self, state: &State) {
-        match (&self.reads, self.ticket.as_ref().map(Weak::upgrade)) {
+        match (&self.reads, self.ticket.as_ref().map(|(ticket, _)| ticket.upgrade())) {
             (None, _) => state.prefetch_cleanup(),
             // The transaction has left its queue.
             (_, Some(None)) => {}
-            (Some(reads), ticket) => {
+            (Some(reads), counts) => {
                 let read_count = state.prefetch_reads(reads);
-                ticket
-                    .flatten()
-                    .into_iter()
-                    .for_each(|total| _ = total.fetch_add(read_count, Relaxed));
+                if let Some(counts) = counts.flatten() {
+                    counts.own.fetch_add(read_count, Relaxed);
+                    counts.flow.fetch_add(read_count, Relaxed);
+                }
             }
         }
     }
 }
 
-/// Follows the prefetches of one queued transaction, and sums their reads of the store.
-#[derive(Default)]
-pub(crate) struct Ticket(Arc<AtomicUsize>);
+/// The reads of the store for one queued transaction, and for all those of its flow.
+pub(crate) struct ReadCounts {
+    own: AtomicUsize,
+    flow: Arc<AtomicUsize>,
+}
+
+impl Drop for ReadCounts {
+    fn drop(&mut self) {
+        self.flow.fetch_sub(*self.own.get_mut(), Relaxed);
+    }
+}
+
+/// Follows the prefetches of one queued transaction.
+pub(crate) struct Ticket(Arc<ReadCounts>);
+/// The ticket is not ready while one exists.
+pub(crate) type TicketHandle = Weak<ReadCounts>;
 
 impl Ticket {
+    pub fn new(flow_read_count: Arc<AtomicUsize>) -> Self {
+        Self(Arc::new(ReadCounts { own: AtomicUsize::new(0), flow: flow_read_count }))
+    }
+
+    pub fn create_handle(&self) -> TicketHandle {
+        Arc::downgrade(&self.0)
+    }
+
     /// Whether the driver has run or dropped them all.
     pub fn is_ready(&self) -> bool {
         Arc::weak_count(&self.0) == 0
     }
 
     pub fn get_read_count(&self) -> usize {
-        self.0.load(Relaxed)
-    }
-
-    pub fn create_prefetches(&self, reads: &ReadSet) -> Vec<Output> {
-        create_prefetches(reads, Some(self))
+        self.0.own.load(Relaxed)
     }
 }
 
-pub(crate) fn create_prefetches(reads: &ReadSet, ticket: Option<&Ticket>) -> Vec<Output> {
-    let create_prefetch = |reads| {
-        let ticket = ticket.map(|ticket| Arc::downgrade(&ticket.0));
-        Output::Prefetch(Prefetch { reads: Some(reads), ticket })
-    };
+/// Returns prefetches for which nothing waits.
+pub(crate) fn create_prefetches(reads: &ReadSet) -> Vec<Output> {
+    let create_prefetch = |reads| Output::Prefetch(Prefetch { reads: Some(reads), ticket: None });
     reads.split_reads(MAX_PREFETCH_KEYS).into_iter().map(create_prefetch).collect()
 }
 
@@ -121,7 +145,7 @@ impl StatePrefetcher {
         if let Some(number) = self.next_number {
             let reads;
             (reads, self.next_number) = view.state.list_locks(number, BLOCK_LOCK_COUNT);
-            outputs.extend(create_prefetches(&reads, None));
+            outputs.extend(create_prefetches(&reads));
         }
     }
 }

@@ -55,7 +55,7 @@ pub(crate) fn handle_preview(
         {
             extend_prefix(prefix, parent, first_index, &transactions);
         }
-        Ok(Preview::Reads(reads)) => outputs.extend(create_prefetches(&reads, None)),
+        Ok(Preview::Reads(reads)) => outputs.extend(create_prefetches(&reads)),
         _ => {}
     }
 }

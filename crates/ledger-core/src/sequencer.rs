@@ -143,7 +143,11 @@ impl Sequencer {
 
     pub fn get_deadline(&self) -> Option<Time> {
         let deadline = self.leader.as_ref().and_then(Leader::get_deadline);
-        deadline.into_iter().chain(self.forwarder.uploads.get_deadline()).min()
+        let prefetch_deadline = self.leader.as_ref().and_then(Leader::get_prefetch_deadline);
+        [deadline, prefetch_deadline, self.forwarder.uploads.get_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn get_queued_writes(&self) -> PerClass<u32> {
@@ -287,6 +291,7 @@ impl Sequencer {
     pub fn handle_timeout(&mut self, now: Time, unix_ms: u64) -> Option<Step> {
         self.forwarder.uploads.send_transfers(now, &self.view, &mut self.outputs);
         let leader = self.leader.as_mut()?;
+        leader.poll_prefetches(now, &mut self.outputs);
         let opens_block = leader.is_idle() && leader.get_deadline().is_some_and(|time| time <= now);
         let corruption = self.corruption.take_if(|_| opens_block);
         let corrupted = corruption.map(|(key, value)| self.view.state.to_corrupted(&key, &value));

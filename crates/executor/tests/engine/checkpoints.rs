@@ -384,3 +384,49 @@ fn commits_an_addition_without_a_transaction() {
     let answer = fixture.state.answer_query(&Query::Addition { delegation, addition: 1 });
     assert_eq!(answer, Ok(Answer::Addition(AdditionStatus::Applied)));
 }
+
+/// Each match has `key_count` keys of 200 bytes, and creates `unit_count` records at once. Returns the
+/// most that commit in one block, and the bytes that the executor may have copied in it.
+fn commit_key_changes(key_count: usize, unit_count: usize) -> (usize, usize) {
+    let mut fixture = Fixture::new();
+    fixture.submit(Body::SetQuota(QuotaChange::Chain(512 << 20))).unwrap();
+    let mut matches = Vec::from_iter((0..60).map(|index| {
+        let keys =
+            KeyList::new((0..key_count).map(|key| format!("{index:0100}{key:0100}"))).unwrap();
+        let prefixes = KeyList::new([format!("{index}/")]).unwrap();
+        let assignment = fixture.delegate_with(Delegate {
+            keys,
+            prefixes,
+            ..create_delegate(&index.to_string(), 1)
+        });
+        (assignment, fixture.open_writer(assignment))
+    }));
+    fixture.run_blocks(4);
+    for (index, (_, writer)) in matches.iter_mut().enumerate() {
+        let keys = Vec::from_iter((0..unit_count).map(|unit| format!("{index}/{unit}")));
+        let (names, mut encoding) = (keys.iter().map(String::as_str).collect(), Vec::new());
+        KeyPreamble { names, ..KeyPreamble::default() }.encode(&mut encoding);
+        encoding.extend((FIRST_NAMED_ID..).take(unit_count).flat_map(|id| encode_put(id, b"x")));
+        fixture.apply(writer, &encoding).unwrap();
+    }
+    let counts = Vec::from_iter((0..12).map(|_| {
+        fixture.run_blocks(1);
+        matches.iter().filter(|it| fixture.get_info(it.0).committed_sequence == 1).count()
+    }));
+    assert_eq!(counts.last(), Some(&matches.len()));
+    let max_count = counts.windows(2).map(|pair| pair[1] - pair[0]).fold(counts[0], usize::max);
+    // The credit is half of a block.
+    (max_count, fixture.state.get_copy_quotas().checkpoint_bytes as usize / 2)
+}
+
+#[test]
+fn spends_credit_on_the_table_of_keys_that_one_new_key_copies() {
+    let (match_count, max_bytes) = commit_key_changes(1000, 1);
+    assert!(match_count * 1000 * 200 <= max_bytes, "{match_count} matches committed");
+}
+
+#[test]
+fn spends_credit_on_each_key_that_a_checkpoint_creates() {
+    let (match_count, max_bytes) = commit_key_changes(1, 1000);
+    assert!(match_count * 1000 * 256 <= max_bytes, "{match_count} matches committed");
+}

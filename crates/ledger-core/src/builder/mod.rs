@@ -30,6 +30,7 @@ use leasehold_protocol::{
     StateHash, Time, TransactionId, TransactionKind,
 };
 pub use work_meter::CpuClock;
+pub(crate) use work_meter::FlowId;
 use work_meter::{QueuedTransaction, WorkMeter};
 pub(crate) use write_credits::Allotment;
 use write_credits::WriteCredits;

@@ -22,11 +22,13 @@ const BLOCK_CPU_TIME: Duration = Duration::from_millis(120);
 const MIN_COPY_BURST_BYTES: u64 = 128 << 20;
 /// The copy debt that all flows together may have, in blocks.
 const COPY_BURST_BLOCKS: u64 = 8;
-/// The entries that a block may load from the record store. One flow gets those of 1,500 starts of
-/// 50 records a second. On a slower disk, the prefetches themselves are the limit.
+/// The entries that a block may load from the record store, where each KiB counts as another. One flow
+/// gets those of 1,500 starts of 50 records a second. On a slower disk, the prefetches are the limit.
 const BLOCK_STORE_READS: u64 = 40_000;
 /// An entry that no prefetch has loaded counts this many times, because the block waits for it.
 const UNCACHED_READ_WEIGHT: u64 = 32;
+/// The classes whose transactions are metered. Each can always use this fraction of a bucket.
+const CLASS_COUNT: u64 = 5;
 
 pub(super) struct QueuedTransaction {
     pub signed: SignedTransaction,
@@ -37,16 +39,29 @@ pub(super) struct QueuedTransaction {
 pub type CpuClock = fn() -> Time;
 
 /// One principal's transactions in one class. Its writes thus do not delay its own revokes.
-pub(super) type FlowId = (Class, PrincipalId);
+pub(crate) type FlowId = (Class, PrincipalId);
 
-/// A leaky bucket for one resource, with max-min fairness between the flows.
+/// A leaky bucket for one resource, with max-min fairness between the classes and between the flows.
 #[derive(Default)]
 struct Bucket {
     /// What each block repays.
     block_quota: u64,
     max_total_debt: u64,
     total_debt: u64,
+    class_debts: BTreeMap<Class, u64>,
     debts: BTreeMap<FlowId, u64>,
+}
+
+/// Divides `quota` evenly, except that no debt gets more than it needs.
+fn repay_debts<K: Ord>(debts: &mut BTreeMap<K, u64>, mut quota: u64) {
+    let mut sorted_debts: Vec<_> = debts.values_mut().collect();
+    sorted_debts.sort_unstable();
+    for (debt_count, debt) in (1..=sorted_debts.len() as u64).rev().zip(sorted_debts) {
+        let repaid = (quota / debt_count).min(*debt);
+        *debt -= repaid;
+        quota -= repaid;
+    }
+    debts.retain(|_, debt| *debt > 0);
 }
 
 impl Bucket {
@@ -59,19 +74,17 @@ impl Bucket {
     fn begin_block(&mut self, block_quota: u64, max_total_debt: u64) {
         (self.block_quota, self.max_total_debt) = (block_quota, max_total_debt);
         self.total_debt = self.total_debt.saturating_sub(block_quota);
-        let mut remaining_quota = self.get_flow_quota();
-        let mut debts: Vec<_> = self.debts.values_mut().collect();
-        debts.sort_unstable();
-        for (flow_count, debt) in (1..=debts.len() as u64).rev().zip(debts) {
-            let repaid = (remaining_quota / flow_count).min(*debt);
-            *debt -= repaid;
-            remaining_quota -= repaid;
-        }
-        self.debts.retain(|_, debt| *debt > 0);
+        let flow_quota = self.get_flow_quota();
+        repay_debts(&mut self.class_debts, block_quota);
+        repay_debts(&mut self.debts, flow_quota);
     }
 
+    /// The class that is served first can fill the bucket in every block, so that stops no class
+    /// that is within its share.
     fn admits_flow(&self, flow: FlowId) -> bool {
-        !self.is_full() && self.is_within_quota(flow)
+        let class_debt = self.class_debts.get(&flow.0).copied().unwrap_or(0);
+        (!self.is_full() || class_debt < self.max_total_debt / CLASS_COUNT)
+            && self.is_within_quota(flow)
     }
 
     fn is_full(&self) -> bool {
@@ -84,6 +97,11 @@ impl Bucket {
 
     fn charge_flow(&mut self, flow: FlowId, amount: u64) {
         self.total_debt += amount;
+        *self.class_debts.entry(flow.0).or_default() += amount;
+        self.charge_only_flow(flow, amount);
+    }
+
+    fn charge_only_flow(&mut self, flow: FlowId, amount: u64) {
         *self.debts.entry(flow).or_default() += amount;
     }
 }
@@ -173,7 +191,11 @@ impl WorkMeter {
         let cpu_time = (self.read_cpu_clock)() - start_time;
         self.cpu_nanoseconds.charge_flow(flow, cpu_time.as_nanos() as u64);
         let read_count = (count_uncached_reads() - old_read_count) * UNCACHED_READ_WEIGHT;
-        self.store_reads.charge_flow(flow, read_count + ticket.get_read_count() as u64);
+        // The block has not waited for the prefetches, so a huge one must not stop other flows for long.
+        let prefetched_count = ticket.get_read_count() as u64;
+        let shared_count = prefetched_count.min(self.store_reads.get_flow_quota());
+        self.store_reads.charge_flow(flow, read_count + shared_count);
+        self.store_reads.charge_only_flow(flow, prefetched_count - shared_count);
         let copied_bytes = block.get_state().get_copied_bytes() - old_copied_bytes;
         self.copied_bytes.charge_flow(flow, copied_bytes);
         if uses_reserve {
@@ -211,6 +233,27 @@ mod tests {
             let total: u64 = run_blocks(&vec![5000; flow_count], 20).iter().sum();
             assert!((15_000..=20 * BLOCK_QUOTA + 5000).contains(&total), "{total}");
         }
+    }
+
+    #[test]
+    fn class_keeps_its_share_while_an_earlier_class_fills_every_block() {
+        let (mut bucket, mut total) = (Bucket::default(), 0);
+        for _ in 0..20 {
+            bucket.begin_block(BLOCK_QUOTA, BLOCK_QUOTA);
+            let mut serve_class = |class, flow_count, cost| {
+                let mut flows = (0..flow_count).map(|index| (class, PrincipalId(index))).cycle();
+                let mut class_total = 0;
+                while let Some(flow) = flows.next().filter(|&flow| bucket.admits_flow(flow)) {
+                    bucket.charge_flow(flow, cost);
+                    class_total += cost;
+                }
+                class_total
+            };
+            let totals = [serve_class(Class::Delegate, 30, 30), serve_class(Class::Direct, 1, 1)];
+            assert!(totals[1] >= BLOCK_QUOTA * 15 / 100, "{totals:?}");
+            total += totals[0] + totals[1];
+        }
+        assert!(total <= 21 * BLOCK_QUOTA, "{total}");
     }
 
     #[test]

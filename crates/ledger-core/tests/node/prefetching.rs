@@ -2,7 +2,9 @@
 
 use leasehold_consensus::Event;
 use leasehold_ledger_state::count_uncached_reads;
-use leasehold_protocol::{Body, KeyList, Operation, QuotaChange, TransactionKind};
+use leasehold_protocol::{
+    Body, Delegate, KeyList, Operation, Permission, PrincipalChange, QuotaChange, TransactionKind,
+};
 
 use crate::fixture::*;
 
@@ -83,4 +85,72 @@ fn limits_the_reads_of_a_block_and_serves_other_principals() {
         total_count += receipt_count;
     }
     assert_eq!(total_count, 60);
+}
+
+fn create_claim(index: usize, prefix: &str) -> Body {
+    let Body::Delegate(request) = create_delegate(&format!("claim-{index}")) else {
+        unreachable!()
+    };
+    Body::Delegate(Delegate { prefixes: KeyList::new([prefix]).unwrap(), ..request })
+}
+
+/// Returns a leader that has 6.4 MB under `large/` only in its store.
+fn start_with_large_records() -> Node {
+    let mut node = Node::start_leading();
+    for index in 0..100 {
+        node.submit_body(ALICE, create_write(&format!("large/{index:02}"), &[0; 64_000]));
+        node.run_block();
+    }
+    node.register_lease();
+    let mut node = node.restart_uncached(0);
+    node.win_election();
+    node.run_prefetches();
+    node
+}
+
+#[test]
+fn claim_without_permission_reads_nothing() {
+    let mut node = start_with_large_records();
+    let changes = vec![PrincipalChange::Grant(Permission::Write("claim-".to_owned()))];
+    node.submit_body(ALICE, Body::Administer { principal: "principal-2".to_owned(), changes });
+    node.run_block();
+    node.submit_body(EXECUTOR, create_claim(0, "large/"));
+    node.run_block();
+    assert_eq!((node.prefetches.len(), node.previews.len()), (0, 0));
+    assert!(node.take_kinds(EXECUTOR).contains(&"unauthorized"));
+}
+
+#[test]
+fn backlog_of_large_claims_is_prefetched_at_its_pace_and_delays_no_other_principal() {
+    let mut node = start_with_large_records();
+    (0..100).for_each(|index| node.submit_body(ALICE, create_claim(index, "large/")));
+    assert!(node.prefetches.len() <= 32, "{}", node.prefetches.len());
+    node.run_prefetches();
+    // The first scans have filled the flow's window, and none of its transactions has run.
+    node.submit_body(BOB, create_claim(100, "other/"));
+    node.fire_timer();
+    assert!((2..=3).contains(&node.prefetches.len()), "{}", node.prefetches.len());
+    node.run_prefetches();
+    node.runs_prefetches = true;
+    node.run_block();
+    assert_eq!(node.take_kinds(BOB), ["receipt"]);
+
+    let mut kinds = node.take_kinds(ALICE);
+    assert!(kinds.len() <= 5, "a block has scanned 6.4 MB {} times", kinds.len());
+    for _ in 0..40 {
+        node.run_block();
+        kinds.extend(node.take_kinds(ALICE));
+    }
+    assert_eq!(kinds, ["too_large"; 100]);
+}
+
+#[test]
+fn prefetch_caches_no_more_of_a_prefix_than_a_delegation_can_have() {
+    let mut node = start_with_large_records();
+    node.submit_body(ALICE, create_claim(0, "large/"));
+    node.run_prefetches();
+    let keys = KeyList::new((0..100).map(|index| format!("large/{index:02}"))).unwrap();
+    let old_count = count_uncached_reads();
+    node.get_view().state.answer_query(&leasehold_protocol::Query::Records(keys)).unwrap();
+    assert_eq!(count_uncached_reads() - old_count, 92);
 }

@@ -5,22 +5,26 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use leasehold_protocol::limits::{MAX_KEY_BYTES, MAX_RECORDS};
+use leasehold_protocol::limits::{MAX_DELEGATION_BYTES, MAX_KEY_BYTES, MAX_RECORDS};
 use leasehold_protocol::{
-    Block, Body, Checkpoint, DelegationInfo, DelegationNumber, Height, KeyList, PrincipalId,
-    SignedTransaction, iterate_credits,
+    Block, Body, Checkpoint, Delegate, DelegationInfo, DelegationNumber, Height, KeyList,
+    PrincipalId, SignedTransaction, iterate_credits,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::State;
 use crate::delegation::Delegation;
-use crate::store::{StoredTable, encode_tuple};
+use crate::store::{BYTES_PER_READ, StoredTable, encode_tuple};
 use crate::tables::archive::ARCHIVE;
 use crate::tables::names::{NAMES, NameEntry, encode_name};
 use crate::tables::tasks::Task;
 
 /// `prefetch_cleanup` covers this many blocks, so each has at least one block time for its reads.
 const CLEANUP_BLOCKS: u64 = 2;
+/// An entry's bytes beside its value.
+const MAX_HEADER_BYTES: usize = 64;
+/// What a scan counts for each key that it passes, beside the value.
+const SCANNED_KEY_BYTES: usize = 32;
 /// The tasks in memory that can read from the store.
 const READING_TASKS: [Task; 5] =
     [Task::Abandon, Task::Archive, Task::ForgetUsedNames, Task::Settle, Task::ApplyCredits];
@@ -37,6 +41,10 @@ pub struct ReadSet {
 impl ReadSet {
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty() && self.prefixes.is_empty()
+    }
+
+    pub fn has_prefixes(&self) -> bool {
+        !self.prefixes.is_empty()
     }
 
     pub fn count_bytes(&self) -> usize {
@@ -91,9 +99,20 @@ impl<'a> ReadCollector<'a> {
         match body {
             Body::Write { keys, operations } => self.add_change(&[keys], operations),
             Body::Delegate(_) | Body::DelegateBatch(_) => {
-                let owner = self.state.find_principal(&signed.transaction.signer);
-                for request in body.get_delegates() {
-                    owner.into_iter().for_each(|owner| self.add_name(owner, &request.name));
+                let Some(owner) = self.state.find_principal(&signed.transaction.signer) else {
+                    return;
+                };
+                let principal = self.state.get_principal(owner);
+                // Execution refuses any other request before it reads.
+                let is_permitted = |request: &&Delegate| {
+                    request
+                        .keys
+                        .iter()
+                        .chain(request.prefixes.iter())
+                        .all(|key| principal.may_write(key))
+                };
+                for request in body.get_delegates().iter().filter(is_permitted) {
+                    self.add_name(owner, &request.name);
                     self.add_change(&[&request.keys, &request.unlocked_keys], &request.operations);
                     self.reads.prefixes.extend(request.prefixes.iter().map(str::to_owned));
                 }
@@ -241,16 +260,34 @@ impl State {
         (reads, None)
     }
 
-    /// Waits for the store, and returns the number of entries that it has read from there.
+    /// Adds the keys that a claim of `prefix` loads to `reads`, and returns the bytes of the scan.
+    ///
+    /// A claim of more than a delegation's bytes almost always fails. Its scan still warms the
+    /// file cache, but its values would only evict those of other transactions.
+    fn scan_prefix(&self, prefix: &str, reads: &mut ReadSet) -> usize {
+        let (mut record_count, mut value_bytes, mut key_count) = (0, 0, 0);
+        for change in self.maps.records.iterate_prefix(prefix.as_bytes(), &[]) {
+            key_count += change.count_scanned_keys();
+            let Some(value) = change.get_value() else { continue };
+            (record_count, value_bytes) = (record_count + 1, value_bytes + value.len());
+            if value_bytes <= MAX_DELEGATION_BYTES + record_count * MAX_HEADER_BYTES {
+                reads.add_keys([change.get_key()]);
+            }
+            if record_count == MAX_RECORDS {
+                break;
+            }
+        }
+        value_bytes + key_count * SCANNED_KEY_BYTES
+    }
+
+    /// Waits for the store. Returns the number of entries that it has read from there, plus one for
+    /// each `BYTES_PER_READ`.
     pub fn prefetch_reads(&self, reads: &ReadSet) -> usize {
-        let records = &self.maps.records;
-        let entries = reads.prefixes.iter().flat_map(|prefix| {
-            let changes = records.iterate_prefix(prefix.as_bytes(), &[]);
-            changes.filter(|change| change.get_value().is_some()).take(MAX_RECORDS)
-        });
-        let entries = Vec::from_iter(entries);
-        let keys = || reads.iterate_keys().chain(entries.iter().map(|entry| entry.get_key()));
-        let read_count = records.load_keys(keys());
+        let (records, mut claimed) = (&self.maps.records, ReadSet::default());
+        let scanned_bytes: usize =
+            reads.prefixes.iter().map(|prefix| self.scan_prefix(prefix, &mut claimed)).sum();
+        let keys = || reads.iterate_keys().chain(claimed.iterate_keys());
+        let read_count = scanned_bytes / BYTES_PER_READ + records.load_keys(keys());
         let mut collector = ReadCollector { state: self, reads: ReadSet::default() };
         reads.iterate_keys().for_each(|raw_key| collector.add_latest_delegation(raw_key));
         let has_tasks = |task| self.maps.tasks.has_due_task(task, Height(u64::MAX - 1));

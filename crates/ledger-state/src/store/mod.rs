@@ -16,8 +16,8 @@ mod tree;
 pub use byte_map::{ByteMap, Cursor, encode_tuple};
 pub use entry::{Entry, SharedPage};
 pub use layered::{
-    DurableMemoryStore, LOCK_TAG, LayeredCursor, LayeredMap, MAX_RANGE_DELETIONS, RangePart,
-    RecordStore, StoreChange, UnmergedChanges, count_uncached_reads, read_range_pages,
+    BYTES_PER_READ, DurableMemoryStore, LOCK_TAG, LayeredCursor, LayeredMap, MAX_RANGE_DELETIONS,
+    RangePart, RecordStore, StoreChange, UnmergedChanges, count_uncached_reads, read_range_pages,
 };
 use leasehold_protocol::wire::append_value;
 pub(crate) use map_set::define_map_set;

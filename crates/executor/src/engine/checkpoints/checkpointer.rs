@@ -533,9 +533,11 @@ impl Checkpointer {
         let copy_bytes = if is_final { MAX_CHECKPOINT_COPY_BYTES } else { context.copy_bytes };
         // A fence alone changes no record, and its demand has a fixed cost.
         let byte_count = if is_fence { 0 } else { delegation.count_copied_bytes() };
+        let key_bytes = (checkpoint.key_changes.as_ref())
+            .map_or(0, |changes| delegation.count_copied_key_bytes(changes));
         let size = CheckpointSize::new(
             &checkpoint,
-            count_copy_milliwrites(&budget, byte_count, copy_bytes),
+            count_copy_milliwrites(&budget, (byte_count, key_bytes), copy_bytes),
         );
         let milliwrites = size.count_milliwrites(&budget);
         if !is_fence {

@@ -26,16 +26,17 @@ pub(in crate::engine) fn count_minimum_writes(budget: &Budget, milliwrites: u32)
 }
 
 /// Returns the credit that a checkpoint spends because the ledger copies `byte_count` bytes
-/// of its delegation, however small the delta. `copy_bytes` is the quota of a whole block.
+/// of its delegation and `key_bytes` for its keys, however small the delta. `copy_bytes` is the quota of a whole block.
 pub(in crate::engine) fn count_copy_milliwrites(
     budget: &Budget,
-    byte_count: usize,
+    (byte_count, key_bytes): (usize, usize),
     copy_bytes: u64,
 ) -> u32 {
     let block_milliwrites = u64::from(budget.get_block_writes()) * 1000;
-    let milliwrites = byte_count as u64 * block_milliwrites / copy_bytes.max(1);
-    // It never exceeds the cost of a rewrite, which always fits a block.
-    milliwrites.min(count_milliwrites(budget, byte_count as u32, 0).into()) as u32
+    let milliwrites = (byte_count + key_bytes) as u64 * block_milliwrites / copy_bytes.max(1);
+    // It never exceeds the cost of a rewrite of the largest delegation, which always fits a block.
+    let max_bytes = (byte_count + key_bytes).min(budget.get_max_delegation_bytes()).max(byte_count);
+    milliwrites.min(count_milliwrites(budget, max_bytes as u32, 0).into()) as u32
 }
 
 /// What one checkpoint adds to a commit.

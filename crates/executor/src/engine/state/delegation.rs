@@ -6,8 +6,8 @@ use leasehold_machine::{DelegationMachine, SlotPosition};
 use leasehold_protocol::prefetch::{prefetch_memory, prefetch_range};
 use leasehold_protocol::wire::TimerPosition;
 use leasehold_protocol::{
-    Assignment, Ending, HOST_FAILURE_PREFIX, Height, PrincipalId, ProgramStatus, ProgramTerms,
-    RecoveryOffer, SlotGenerations, SlotIndex, Terms, Time, UpgradeResult,
+    Assignment, Ending, HOST_FAILURE_PREFIX, Height, KeyChanges, PrincipalId, ProgramStatus,
+    ProgramTerms, RecoveryOffer, SlotGenerations, SlotIndex, Terms, Time, UpgradeResult,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,6 +26,8 @@ use super::update_log::{SlotReset, UpdateLog};
 const SNAPSHOT_BYTES: usize = 512;
 /// A record's version and position on the ledger.
 const RECORD_HEADER_BYTES: usize = 16;
+/// What the ledger counts for a client's change of one key, beside its text.
+const KEY_CHANGE_BYTES: usize = 256;
 
 /// The program of a delegation's terms, and during an upgrade the previous one.
 pub(in crate::engine) type ProgramKeys = [Option<CodeKey>; 2];
@@ -252,6 +254,14 @@ impl Delegation {
     pub fn count_copied_bytes(&self) -> usize {
         self.get_value_bytes().max(self.committed.get_value_bytes())
             + RECORD_HEADER_BYTES * self.machine.get_records().len()
+    }
+
+    /// Returns what `changes` add to that: a new table of keys, and entries in the ledger's change sets.
+    pub fn count_copied_key_bytes(&self, changes: &KeyChanges) -> usize {
+        let keys = self.machine.get_keys().get_keys();
+        let table_bytes = keys.get_text_bytes() + size_of::<u32>() * keys.len();
+        let change_bytes = KEY_CHANGE_BYTES + 2 * table_bytes / keys.len().max(1);
+        table_bytes + change_bytes * (changes.removed.len() + changes.inserted.len())
     }
 
     #[inline]

@@ -19,6 +19,8 @@ use crate::store::{Page, SharedPage};
 
 /// The first byte of a record's entry that is a lock. The rows of their delegations bound them.
 pub const LOCK_TAG: u8 = 1;
+/// A prefetch counts an entry as one more read for each this many bytes.
+pub const BYTES_PER_READ: usize = 1024;
 /// The shards that `warm_keys` locks at once, for about a microsecond.
 const WARMED_KEYS: usize = 16;
 const SHARD_COUNT: usize = 256;
@@ -185,15 +187,15 @@ impl CachedStore {
         self.shards[index].lock().expect("no thread panics with the lock")
     }
 
-    /// `page` is the store's result for `key`. Returns whether it has the key.
-    fn insert_page(&self, key: &[u8], page: &Page) -> bool {
+    /// `page` is the store's result for `key`. Returns the size of its value, if it has the key.
+    fn insert_page(&self, key: &[u8], page: &Page) -> Option<usize> {
         let value = page.find_key(key).ok().map(|index| page.get_entry(index).1);
         let key = HashedKey::new(key);
         let mut shard = self.lock_shard(key.get_shard_index());
         if shard.is_current(key, self.version) {
             shard.insert_value(key, value, self.version);
         }
-        value.is_some()
+        value.map(<[u8]>::len)
     }
 }
 
@@ -205,7 +207,7 @@ impl RecordStore for CachedStore {
             return Ok(value.map(|value| Page::from_entry(key, value)).unwrap_or_default().into());
         }
         let page = self.store.find_page(key)?;
-        if self.insert_page(key, &page) {
+        if self.insert_page(key, &page).is_some() {
             UNCACHED_READ_COUNT.set(UNCACHED_READ_COUNT.get() + 1);
         }
         Ok(page)
@@ -229,9 +231,8 @@ impl RecordStore for CachedStore {
         };
         let keys = Vec::from_iter(keys.iter().copied().filter(is_missing));
         let results = std::iter::zip(&keys, self.store.find_pages(&keys));
-        results
-            .filter(|(key, page)| page.as_ref().is_ok_and(|page| self.insert_page(key, page)))
-            .count()
+        let sizes = results.filter_map(|(key, page)| self.insert_page(key, page.as_ref().ok()?));
+        sizes.map(|byte_count| 1 + byte_count / BYTES_PER_READ).sum()
     }
 
     /// A lock is a memory fence, so it takes them all first. Each pass then loads the next part of
@@ -360,7 +361,7 @@ mod tests {
         let mut values = Vec::from_iter(keys.iter().map(|key| (&key[..], Some(&large_value[..]))));
         values.push(("lock", Some(&[LOCK_TAG])));
         let store = write_values(&create_store(), &values);
-        assert!(keys.iter().all(|key| store.prefetch_keys(&[key.as_bytes()]) == 1));
+        assert!(keys.iter().all(|key| store.prefetch_keys(&[key.as_bytes()]) == 1 + 64));
         let cached_count = keys.iter().filter(|key| store.is_in_memory(key.as_bytes())).count();
         let max_bytes = 2 * (GENERATION_BYTES + SHARD_COUNT * large_value.len());
         assert!((GENERATION_BYTES..max_bytes).contains(&(cached_count * large_value.len())));

@@ -26,7 +26,7 @@ use leasehold_protocol::Height;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 
 use self::cache::CachedStore;
-pub use self::cache::{LOCK_TAG, count_uncached_reads};
+pub use self::cache::{BYTES_PER_READ, LOCK_TAG, count_uncached_reads};
 use self::change_set::{KeyHash, iterate_filtered_prefixes};
 use self::merge::Version;
 use self::open_changes::OpenChanges;

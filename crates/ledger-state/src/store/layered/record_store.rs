@@ -105,7 +105,7 @@ pub trait RecordStore: Send + Sync {
         keys.iter().map(|key| self.find_page(key)).collect()
     }
 
-    /// Brings `keys` into memory, and returns the number of entries that it has read from a disk.
+    /// Brings `keys` into memory, and returns its reads of a disk: one for each entry and for each KiB.
     fn prefetch_keys(&self, _keys: &[&[u8]]) -> usize {
         0
     }
