@@ -25,18 +25,24 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start() -> Result<Self> {
+        Self::start_with(|_| {})
+    }
+
+    pub fn start_with(configure: impl FnOnce(&mut ClusterOptions)) -> Result<Self> {
         let directory = TempDir::new()?;
         let principals = [
             ("game", Permission::Write("game/".to_owned())),
             ("rival", Permission::Write("rival/".to_owned())),
             ("other-executor", Permission::Execute),
         ];
-        let cluster = Cluster::start(ClusterOptions {
+        let mut options = ClusterOptions {
             executor_count: 1,
             use_tls: true,
             principals: principals.map(|(name, held)| (name.to_owned(), vec![held])).into(),
             ..ClusterOptions::new(env!("CARGO_BIN_EXE_leasehold"), directory.path())
-        })?;
+        };
+        configure(&mut options);
+        let cluster = Cluster::start(options)?;
         let profile = cluster.get_profile();
         let connector = profile.create_connector()?;
         Ok(Self { cluster, chain_id: profile.chain_id, connector, _directory: directory })
@@ -80,27 +86,10 @@ impl Fixture {
     }
 
     pub async fn delegate_keys(&self, principal: &str, keys: &[&str]) -> Result<Assignment> {
-        let body = Body::Delegate(Delegate {
-            name: keys[0].to_owned(),
-            keys: KeyList::new(keys.iter().copied())?,
-            operations: Bytes::new(),
-            placement: Placement::default(),
-            unlocked_keys: Default::default(),
-            refunds: Default::default(),
-            duration_blocks: 10_000,
-            checkpoint_interval_ms: 400,
-            weight: 1,
-            has_standby: false,
-            reassigns: false,
-            recovery_timeout_ms: None,
-            is_recorded: false,
-            prefixes: Default::default(),
-            temporary: Default::default(),
-            private_prefixes: Default::default(),
-            public: Default::default(),
-            program: None,
-            affinity: None,
-        });
+        let body = Body::Delegate(create_delegate(
+            keys[0].to_owned(),
+            KeyList::new(keys.iter().copied())?,
+        ));
         match self.submit_body(&self.load_key(principal), body).await? {
             Effect::Delegated { assignment, .. } => Ok(assignment),
             effect => bail!("expected a delegation, received {effect:?}"),
@@ -120,6 +109,30 @@ impl Fixture {
         let records = Query::ListRecords { prefix: String::new(), after: None, limit: 100 };
         let run_query = |query| self.cluster.run_query(NodeId::Ledger(0), query);
         Ok([run_query(records)?, run_query(Query::Principals(None))?])
+    }
+}
+
+pub fn create_delegate(name: String, keys: KeyList) -> Delegate {
+    Delegate {
+        name,
+        keys,
+        operations: Bytes::new(),
+        placement: Placement::default(),
+        unlocked_keys: Default::default(),
+        refunds: Default::default(),
+        duration_blocks: 10_000,
+        checkpoint_interval_ms: 400,
+        weight: 1,
+        has_standby: false,
+        reassigns: false,
+        recovery_timeout_ms: None,
+        is_recorded: false,
+        prefixes: Default::default(),
+        temporary: Default::default(),
+        private_prefixes: Default::default(),
+        public: Default::default(),
+        program: None,
+        affinity: None,
     }
 }
 

@@ -5,6 +5,7 @@ mod bad_input;
 mod fixture;
 mod flood;
 mod https;
+mod largest_requests;
 mod tokens;
 mod transactions;
 #[path = "../common/websocket.rs"]
