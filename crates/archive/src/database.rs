@@ -1,14 +1,18 @@
 //! One fjall keyspace, whose writer waits for its compaction.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, thread};
 
-use crossbeam_channel::{RecvTimeoutError, Sender};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use fjall::config::PartitioningPolicy;
 use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode};
-use leasehold_store::{convert_write_error, recover_database, run_compaction_step};
+use leasehold_store::{
+    GarbageMonitor, MAX_RUNS_DURING_MAJOR_COMPACTION, convert_write_error, list_runs,
+    recover_database, run_compaction_step, run_major_compaction,
+};
 
 const MAX_OPEN_TABLES: usize = 200;
 /// Of a whole archive, with its two databases, a replaced one, segments, snapshots and readers.
@@ -25,6 +29,8 @@ pub struct Layout {
     pub keyspace_name: &'static str,
     pub cache_bytes: u64,
     pub create_options: fn() -> KeyspaceCreateOptions,
+    /// Whether major compactions remove deleted entries. Only for a writer that is slow beside them.
+    pub collects_garbage: bool,
 }
 
 pub struct Database {
@@ -34,7 +40,41 @@ pub struct Database {
     database: fjall::Database,
     /// Dropping the sender stops the thread.
     compactor: Option<(Sender<()>, thread::JoinHandle<()>)>,
-    compaction_error: Arc<OnceLock<io::Error>>,
+    compaction: Arc<CompactionStatus>,
+}
+
+#[derive(Default)]
+struct CompactionStatus {
+    error: OnceLock<io::Error>,
+    is_major: AtomicBool,
+}
+
+/// Runs until `stop` is disconnected.
+fn run_compactor(
+    keyspace: &Keyspace,
+    layout: Layout,
+    status: &CompactionStatus,
+    stop: &Receiver<()>,
+) -> io::Result<()> {
+    let (mut delay, mut monitor, mut checked_version) =
+        (Duration::ZERO, GarbageMonitor::default(), None);
+    while stop.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+        // The worker takes one step for each memtable, however many are due.
+        delay = if run_compaction_step(keyspace)? { Duration::ZERO } else { COMPACTION_INTERVAL };
+        let version = Some(keyspace.tree.current_version().id());
+        if layout.collects_garbage
+            && !delay.is_zero()
+            && std::mem::replace(&mut checked_version, version) != version
+            && monitor.check_garbage(keyspace, &list_runs(keyspace))?
+        {
+            status.is_major.store(true, Ordering::Relaxed);
+            run_major_compaction(keyspace)?;
+            // The runs that have accumulated must not delay the writer either.
+            while run_compaction_step(keyspace)? {}
+            status.is_major.store(false, Ordering::Relaxed);
+        }
+    }
+    Ok(())
 }
 
 /// fjall's one worker writes the memtables. A second one would spin while the first compacts. Its
@@ -64,7 +104,7 @@ impl Database {
             database,
             has_lost_journal: false,
             compactor: None,
-            compaction_error: Arc::default(),
+            compaction: Arc::default(),
         })
     }
 
@@ -77,17 +117,10 @@ impl Database {
             tracing::error!("{} has lost its journal, with the last writes", directory.display());
         }
         let (stop_sender, stop) = crossbeam_channel::bounded(0);
-        let (keyspace, error_slot) = (database.keyspace.clone(), database.compaction_error.clone());
-        // The worker takes one step for each memtable, however many are due.
+        let (keyspace, status) = (database.keyspace.clone(), database.compaction.clone());
         let thread = thread::Builder::new().name("compactor".to_owned()).spawn(move || {
-            let mut delay = Duration::ZERO;
-            while stop.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-                delay = match run_compaction_step(&keyspace) {
-                    Ok(true) => Duration::ZERO,
-                    Ok(false) => COMPACTION_INTERVAL,
-                    Err(error) => return drop(error_slot.set(error)),
-                };
-            }
+            let result = run_compactor(&keyspace, layout, &status, &stop);
+            result.unwrap_or_else(|error| drop(status.error.set(error)));
         })?;
         database.compactor = Some((stop_sender, thread));
         Ok(database)
@@ -120,12 +153,18 @@ impl Database {
 
     fn wait_for_compaction(&self) -> io::Result<()> {
         loop {
-            if let Some(error) = self.compaction_error.get() {
+            if let Some(error) = self.compaction.error.get() {
                 let message = format!("cannot compact the database: {error}");
                 return Err(io::Error::new(error.kind(), message));
             }
+            let is_major = self.compaction.is_major.load(Ordering::Relaxed);
+            if is_major && self.keyspace.sealed_memtable_count() > 0 {
+                // The worker's next compaction waits for the major one, and so its flushes would.
+                self.keyspace.flush(false).map_err(convert_write_error)?;
+            }
+            let max_runs = if is_major { MAX_RUNS_DURING_MAJOR_COMPACTION } else { MAX_RUNS };
             if self.keyspace.sealed_memtable_count() <= MAX_SEALED_MEMTABLES
-                && self.keyspace.tree.l0_run_count() <= MAX_RUNS
+                && self.keyspace.tree.l0_run_count() <= max_runs
             {
                 return Ok(());
             }

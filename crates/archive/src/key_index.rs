@@ -30,6 +30,7 @@ const LAYOUT: Layout = Layout {
     cache_bytes: 256 * 1024 * 1024,
     // Every read is a range, which uses no filter.
     create_options: || KeyspaceCreateOptions::default().filter_policy(FilterPolicy::disabled()),
+    collects_garbage: true,
 };
 /// Follows all other keys. Its value is `FORMAT_VERSION` and the [`Bounds`].
 const BOUNDS_KEY: &[u8] = &[0xff];

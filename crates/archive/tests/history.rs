@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use leasehold_archive::History;
@@ -231,6 +232,41 @@ fn a_flipped_bit_in_the_log_is_an_error_and_never_a_wrong_page() {
         let error = history.answer_query(&query).expect_err("every byte is read and checked");
         assert_eq!(error.kind(), io::ErrorKind::InvalidData, "offset {offset}: {error}");
     }
+}
+
+#[test]
+fn frees_the_expired_records_of_a_large_view() {
+    const KEY_COUNT: usize = 6400;
+    let directory = tempfile::tempdir().unwrap();
+    let create_change = |key: String, byte_count: Option<usize>| Change {
+        key,
+        value: byte_count.map(|byte_count| vec![1; byte_count].into()),
+        version: byte_count.map(|_| Version::Ledger { height: START_HEIGHT, index: 0 }),
+        delegation: None,
+        held_credit: 0,
+        cause: ChangeCause::Write,
+        principal: None,
+    };
+    let keys = (0..KEY_COUNT).map(|index| format!("a/{index:04}"));
+    History::create(directory.path(), (CHAIN_ID, START_HEIGHT), |visit| {
+        keys.clone().try_for_each(|key| visit(create_change(key, Some(64_000))))
+    })
+    .unwrap();
+    let history = History::open(directory.path(), CHAIN_ID, 8 << 20).unwrap();
+    let add_block = |changes| {
+        let height = history.get_last_height() + 1;
+        store_block(&history, &ChangeBlock { height, sealed_unix_ms: 0, changes });
+        history.expire_blocks(0, usize::MAX).unwrap();
+    };
+    add_block(keys.clone().skip(10).map(|key| create_change(key, None)).collect());
+    // Later changes make the index write its memtables, and drop its replaced tables.
+    let start_time = Instant::now();
+    while History::count_stored_bytes(directory.path()) > 300_000_000 {
+        assert!(start_time.elapsed() < Duration::from_secs(120), "the removed records remain");
+        add_block(vec![create_change("z".to_owned(), Some(1 << 20))]);
+        std::thread::sleep(Duration::from_millis(30));
+    }
+    assert_eq!(history.list_keys("a/").unwrap(), Vec::from_iter(keys.take(10)));
 }
 
 #[test]

@@ -208,10 +208,8 @@ impl Agreement {
     /// Hands over to the current voters in turn. With a fixed choice, two leaders could hand over
     /// only to each other.
     fn rotate_leadership(&mut self, local: &mut LocalNode, peers: &mut Peers) {
-        let previous = usize::from(self.last_successor.unwrap_or(local.config.node));
-        let mut successors =
-            (1..=VOTER_COUNT).map(|offset| ((previous + offset) % VOTER_COUNT) as NodeIndex);
-        let successor = successors.find(|&successor| peers.start_transfer(local, Some(successor)));
+        let successor =
+            peers.start_transfer_after(local, self.last_successor.unwrap_or(local.config.node));
         self.last_successor = successor.or(self.last_successor);
     }
 

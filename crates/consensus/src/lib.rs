@@ -5,6 +5,7 @@
 //! they commit, a comparison of their results, and read replicas that need no membership change.
 
 mod agreement;
+mod archive_handover;
 mod commit_delay;
 mod delivery;
 mod digest_records;

@@ -10,6 +10,7 @@ use raft::eraftpb;
 use raft::{Raft, StateRole};
 
 use crate::agreement::Agreement;
+use crate::archive_handover::ArchiveHandover;
 use crate::delivery::Delivery;
 use crate::election::{
     Election, LEASE_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS, handle_campaigning,
@@ -48,6 +49,7 @@ pub struct Consensus {
     recovery: Recovery,
     writes: Writes,
     archived_index: LogIndex,
+    archive_handover: ArchiveHandover,
     delivery: Delivery,
     reads: Reads,
     agreement: Agreement,
@@ -99,6 +101,7 @@ impl Consensus {
             stall: StallDetector::default(),
             recovery: Recovery::new(stored),
             archived_index: 0,
+            archive_handover: ArchiveHandover::default(),
             writes: Writes::new(stored),
             delivery: Delivery::new(first.index),
             reads: Reads::default(),
@@ -548,7 +551,13 @@ impl Consensus {
             self.election.observe_vote_request(&message);
             self.last_sequence += 1;
             let mut message = RaftMessage::from_raft(message, self.last_sequence);
-            self.peers.observe_sent(&mut self.local, to, &mut message);
+            let Self { local, peers, archive_handover, archived_index, .. } = self;
+            let is_deferred = message.kind == RaftKind::SnapshotOffer
+                && archive_handover.defer_offer(local, peers, to, *archived_index);
+            peers.observe_sent(local, to, &mut message);
+            if is_deferred {
+                continue;
+            }
             // These state something about this node's term, vote or log, which must be on disk.
             let needs_sync = matches!(
                 message.kind,

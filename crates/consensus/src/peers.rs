@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use leasehold_protocol::limits::VOTER_COUNT;
 use leasehold_protocol::{NodeIndex, Time};
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
 use raft::{Progress, ProgressState};
@@ -320,6 +321,17 @@ impl Peers {
             ..Default::default()
         });
         true
+    }
+
+    /// Hands over to the first current voter after `previous`, in a cycle, and returns it.
+    pub(crate) fn start_transfer_after(
+        &mut self,
+        local: &mut LocalNode,
+        previous: NodeIndex,
+    ) -> Option<NodeIndex> {
+        (1..=VOTER_COUNT)
+            .map(|offset| ((usize::from(previous) + offset) % VOTER_COUNT) as NodeIndex)
+            .find(|&successor| self.start_transfer(local, Some(successor)))
     }
 
     /// Returns 0 for a peer that has reported no execution.

@@ -7,12 +7,9 @@ use crate::store::ByteMap;
 
 /// Old states may take this fraction of the memory limit, beyond the [`crate::CopyQuotas`].
 const RETENTION_DIVISOR: u64 = 8;
-/// And this fraction of `max_state_bytes` on disk, but at least `MIN_FILE_BYTES`.
-const FILE_DIVISOR: u64 = 4;
+/// And this fraction of the state's size on disk, but at least `MIN_FILE_BYTES`.
+const FILE_DIVISOR: u64 = 2;
 const MIN_FILE_BYTES: u64 = 1 << 30;
-/// What a store writes for each byte of change sets. It was 7 at 20 million records, and each
-/// tenfold of that adds a level to the store.
-const WRITE_AMPLIFICATION: u64 = 16;
 
 fn list_paged_maps(state: &State) -> Vec<&ByteMap> {
     let maps = state.maps.list_maps().into_iter();
@@ -24,14 +21,14 @@ impl State {
         self.get_chain_quota().memory_limit_bytes / RETENTION_DIVISOR
     }
 
-    /// Whether the files that an `earlier` state keeps may exceed their part of the disk. At worst they
-    /// are all that the store has written since.
+    /// Whether the files that an `earlier` state and its successors keep may exceed their part of the
+    /// disk. At worst they are all that the store has replaced since.
     pub fn retains_too_many_files(&self, earlier: &Self) -> bool {
         let [new_bytes, old_bytes] =
-            [self, earlier].map(|state| state.maps.records.get_sealed_bytes());
-        let max_bytes = (self.header.max_state_bytes / FILE_DIVISOR).max(MIN_FILE_BYTES);
-        self.has_durable_store()
-            && new_bytes.saturating_sub(old_bytes) * WRITE_AMPLIFICATION > max_bytes
+            [self, earlier].map(|state| state.maps.records.get_replaced_bytes());
+        let max_bytes =
+            (self.get_chain_quota().usage.get_total_bytes() / FILE_DIVISOR).max(MIN_FILE_BYTES);
+        new_bytes.saturating_sub(old_bytes) > max_bytes
     }
 
     /// Returns the size of the change sets that `ancestors` keep allocated, although this state's

@@ -149,4 +149,8 @@ impl RecordStore for MonitoredStore {
     fn find_height(&self) -> Option<Height> {
         self.0.find_height()
     }
+
+    fn get_replaced_bytes(&self) -> u64 {
+        self.0.get_replaced_bytes()
+    }
 }

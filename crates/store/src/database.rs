@@ -1,14 +1,18 @@
 //! fjall's settings, and all that depends on its undocumented parts, for which its version is pinned.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::Arc;
+use std::{fs, io, thread};
 
 use fjall::config::PinningPolicy;
-use fjall::{Keyspace, KeyspaceCreateOptions};
+use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions};
 use leasehold_ledger_state::StoreChange;
 
-use crate::compaction::run_compaction_step;
+use crate::compaction::{
+    GarbageMonitor, MAX_RUNS_DURING_MAJOR_COMPACTION, run_compaction_step, run_major_compaction,
+};
 use crate::errors::convert_write_error;
+use crate::pinned_tables::PinnedTables;
 use crate::recovery::recover_database;
 
 const KEYSPACE_NAME: &str = "records";
@@ -88,6 +92,42 @@ impl Database {
     /// Returns once no compaction is due.
     pub fn compact_tables(&self) -> io::Result<()> {
         while run_compaction_step(&self.keyspace)? {}
+        Ok(())
+    }
+}
+
+/// Compacts before each batch, except while a thread runs a major compaction.
+#[derive(Default)]
+pub struct Compactor {
+    monitor: GarbageMonitor,
+    /// It keeps the database open, so that dropping the store does not wait for it.
+    thread: Option<thread::JoinHandle<io::Result<()>>>,
+}
+
+impl Compactor {
+    pub fn prepare_batch(&mut self, database: &Database) -> io::Result<()> {
+        let must_wait = database.keyspace.tree.l0_run_count() >= MAX_RUNS_DURING_MAJOR_COMPACTION;
+        if let Some(thread) = self.thread.take_if(|thread| must_wait || thread.is_finished()) {
+            thread.join().expect("the thread does not panic")?;
+        }
+        if self.thread.is_none() { database.compact_tables() } else { Ok(()) }
+    }
+
+    /// `tables` are the latest ones of `database`.
+    pub fn collect_garbage(
+        &mut self,
+        database: &Arc<Database>,
+        tables: &PinnedTables,
+    ) -> io::Result<()> {
+        if self.thread.is_none() && self.monitor.check_garbage(&database.keyspace, &tables.runs)? {
+            let database = database.clone();
+            self.thread =
+                Some(thread::Builder::new().name("compactor".to_owned()).spawn(move || {
+                    leasehold_os::mark_background();
+                    run_major_compaction(&database.keyspace)
+                        .and_then(|()| database.compact_tables())
+                })?);
+        }
         Ok(())
     }
 }

@@ -162,4 +162,8 @@ impl RecordStore for Version {
     fn find_height(&self) -> Option<Height> {
         self.store.as_ref()?.find_height()
     }
+
+    fn get_replaced_bytes(&self) -> u64 {
+        self.store.as_ref().map_or(0, |store| store.get_replaced_bytes())
+    }
 }

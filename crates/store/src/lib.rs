@@ -9,6 +9,7 @@ mod compaction;
 mod database;
 mod directory;
 mod errors;
+mod garbage;
 mod pinned_tables;
 mod recovery;
 
@@ -21,9 +22,12 @@ use leasehold_ledger_state::{
 };
 use leasehold_protocol::Height;
 
-pub use self::compaction::run_compaction_step;
-use self::database::Database;
+pub use self::compaction::{
+    GarbageMonitor, MAX_RUNS_DURING_MAJOR_COMPACTION, list_runs, run_compaction_step,
+    run_major_compaction,
+};
 pub use self::database::MAX_OPEN_FILES;
+use self::database::{Compactor, Database};
 pub use self::directory::{StoreDirectory, count_directory_bytes};
 use self::errors::{add_directory, create_corruption_error};
 pub use self::errors::{convert_read_error, convert_write_error};
@@ -38,7 +42,8 @@ const HEIGHT_KEY: &[u8] = &[0xff];
 struct Shared {
     /// Dropping the tables of an old version deletes files, which the next batch does for the readers.
     retired_tables: Mutex<Vec<Arc<PinnedTables>>>,
-    database: Database,
+    database: Arc<Database>,
+    compactor: Mutex<Compactor>,
     /// The number of the version that accepts a batch. After a failed batch none does, because the
     /// files may have either height.
     writable_number: Mutex<Option<u64>>,
@@ -94,7 +99,8 @@ impl DiskStore {
             let height =
                 decode_height(tables.find_value(HEIGHT_KEY)?.as_deref().unwrap_or_default())?;
             let (retired_tables, writable_number) = (Mutex::default(), Mutex::new(Some(0)));
-            let shared = Arc::new(Shared { retired_tables, database, writable_number });
+            let (database, compactor) = (Arc::new(database), Mutex::default());
+            let shared = Arc::new(Shared { retired_tables, database, compactor, writable_number });
             Ok(Self { tables, height, number: 0, shared })
         };
         open_directory().map_err(|error| add_directory(error, directory))
@@ -114,7 +120,7 @@ impl DiskStore {
         height: Height,
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> io::Result<Self> {
-        let Shared { retired_tables, database, writable_number } = &*self.shared;
+        let Shared { retired_tables, database, compactor, writable_number } = &*self.shared;
         let mut writable_number = lock_mutex(writable_number);
         if height < self.height
             || writable_number.take_if(|&mut number| number == self.number).is_none()
@@ -129,9 +135,11 @@ impl DiskStore {
         let retired_tables = std::mem::take(&mut *lock_mutex(retired_tables));
         drop(retired_tables);
         // Compaction comes first, so that its failure never follows a complete batch.
-        database.compact_tables()?;
+        let mut compactor = lock_mutex(compactor);
+        compactor.prepare_batch(database)?;
         database.write_batch(changes.chain([encode_height(height)]).map(Ok))?;
         let tables = Arc::new(PinnedTables::new(&database.keyspace.tree, Some(&self.tables))?);
+        compactor.collect_garbage(database, &tables)?;
         let number = *writable_number.insert(self.number + 1);
         Ok(Self { tables, height, number, shared: self.shared.clone() })
     }
@@ -201,6 +209,10 @@ impl RecordStore for DiskStore {
 
     fn find_height(&self) -> Option<Height> {
         Some(self.height)
+    }
+
+    fn get_replaced_bytes(&self) -> u64 {
+        self.tables.replaced_bytes
     }
 }
 

@@ -4,20 +4,22 @@
 //! during a slow transfer. It also ignores its pinning policy for an ingested table, and its cache
 //! refuses a filter of that size, so each lookup would read megabytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
 use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
-use lsm_tree::table::filter::standard_bloom::Builder;
-use lsm_tree::{AbstractTree, AnyTree, SeqNo, Table, UserKey, UserValue};
+use lsm_tree::{AbstractTree, AnyTree, Table, UserKey, UserValue};
 
 use crate::errors::convert_read_error;
+use crate::garbage::{find_entry, skip_tables};
 
 pub struct PinnedTables {
     /// The newest first. The tables of one are disjoint, and ascend.
-    runs: Vec<Vec<Table>>,
+    pub runs: Vec<Vec<Table>>,
+    /// The size of the tables that earlier versions had and this one lacks, since the store was opened.
+    pub replaced_bytes: u64,
     /// The tree's own handles, of which the last one deletes a replaced file.
     _owners: Vec<Table>,
 }
@@ -29,11 +31,6 @@ fn reopen_table(tree: &AnyTree, table: &Table) -> io::Result<Table> {
     let (checksum, sequence) = (table.checksum(), table.global_seqno());
     Table::recover(path, checksum, sequence, tree.id(), cache, descriptors, true, true)
         .map_err(convert_read_error)
-}
-
-/// Returns the tables from the one in which `key` belongs.
-fn skip_tables<'a>(run: &'a [Table], key: &[u8]) -> &'a [Table] {
-    &run[run.partition_point(|table| &table.metadata.key_range.max()[..] < key)..]
 }
 
 impl PinnedTables {
@@ -48,18 +45,18 @@ impl PinnedTables {
         };
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter());
+        let ids = BTreeSet::from_iter(version.iter_tables().map(Table::id));
+        let replaced_tables = previous_tables.values().filter(|table| !ids.contains(&table.id()));
         Ok(Self {
+            replaced_bytes: previous.map_or(0, |previous| previous.replaced_bytes)
+                + replaced_tables.map(|table| table.metadata.file_size).sum::<u64>(),
             runs: runs.map(|run| run.iter().map(pin_table).collect()).collect::<io::Result<_>>()?,
             _owners: version.iter_tables().cloned().collect(),
         })
     }
 
     pub fn find_value(&self, key: &[u8]) -> io::Result<Option<UserValue>> {
-        let hash = Builder::get_hash(key);
-        let tables = self.runs.iter().filter_map(|run| skip_tables(run, key).first());
-        let mut tables = tables.filter(|table| table.metadata.key_range.contains_key(key));
-        let entry = tables.find_map(|table| table.get(key, SeqNo::MAX, hash).transpose());
-        let entry = entry.transpose().map_err(convert_read_error)?;
+        let entry = find_entry(&self.runs, key).map_err(convert_read_error)?.map(|found| found.1);
         Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
     }
 

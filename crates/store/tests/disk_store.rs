@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use fixture::*;
@@ -17,7 +17,7 @@ use leasehold_ledger_state::{
     Listing, Page, RecordStore, SharedPage, State, StoreChange, StoreId, Viewer,
     is_corrupt_snapshot, receive_transfer,
 };
-use leasehold_store::{DiskStore, StoreDirectory};
+use leasehold_store::{DiskStore, StoreDirectory, count_directory_bytes};
 
 type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -179,6 +179,64 @@ fn frees_the_files_of_dropped_versions_while_an_older_one_is_in_use() {
         "{sizes:?}"
     );
     assert_eq!(read_entries(&*first, 3000).unwrap(), compute_entries(0, 3000));
+}
+
+/// The values are in the last level, which fjall's own compactions of small batches never reach.
+#[test]
+fn frees_deleted_values_that_it_finds_at_an_open() {
+    const KEY_COUNT: u64 = 6400;
+    let (_parent, directory) = create_directory();
+    let format_key = |index: u64| format!("key/{index:06}").into_bytes();
+    let create_value = |index: u64| vec![index as u8; 64_000];
+    let create_page = |index| Ok(Page::from_entry(&format_key(index), &create_value(index)).into());
+    let mut pages = (0..KEY_COUNT).map(create_page);
+    let store = DiskStore::create(&directory, CACHE_BYTES, Height(0), &mut pages).unwrap();
+    drop(store);
+    let database = fjall::Database::builder(&directory).worker_threads_unchecked(0).open().unwrap();
+    let keyspace = database.keyspace("records", Default::default).unwrap();
+    let mut ingestion = keyspace.start_ingestion().unwrap();
+    for index in (0..KEY_COUNT).filter(|index| index % 20 != 0) {
+        ingestion.write_tombstone(format_key(index)).unwrap();
+    }
+    ingestion.finish().unwrap();
+    drop((keyspace, database));
+
+    let mut store: Arc<dyn RecordStore> =
+        Arc::new(DiskStore::open(&directory, CACHE_BYTES).unwrap());
+    let (start_time, mut expected) = (Instant::now(), Entries::new());
+    for height in 1.. {
+        if count_directory_bytes(&directory) < 100_000_000 {
+            break;
+        }
+        assert!(start_time.elapsed() < Duration::from_secs(120), "the deleted values remain");
+        // These batches are concurrent with the compaction.
+        let (key, value) = (format_key(height % 300 * 20), height.to_le_bytes().to_vec());
+        let mut changes = [StoreChange::new(&key, Some(&value))].into_iter();
+        store = store.write_batch(Height(height), &mut changes).unwrap();
+        expected.insert(key, value);
+    }
+    for index in (0..KEY_COUNT).step_by(20) {
+        expected.entry(format_key(index)).or_insert_with(|| create_value(index));
+    }
+    assert!(read_entries(&*store, KEY_COUNT).unwrap() == expected);
+}
+
+#[test]
+fn an_old_state_retains_too_many_files_once_small_batches_have_replaced_a_gibibyte() {
+    let (_parent, directory) = create_directory();
+    let create_page = |index: u32| Ok(Page::from_entry(&index.to_be_bytes(), &[0; 60_000]).into());
+    let store =
+        DiskStore::create(&directory, CACHE_BYTES, Height(0), &mut (0..2000).map(create_page));
+    let mut store: Arc<dyn RecordStore> = Arc::new(store.unwrap());
+    let state = Ledger::new().state;
+    let (first_state, mut versions) = (state.with_record_store(store.clone()), Vec::new());
+    while !state.with_record_store(store.clone()).retains_too_many_files(&first_state) {
+        assert!(count_directory_bytes(&directory) < 1_500_000_000);
+        versions.push(store.clone());
+        let mut changes = [StoreChange::new(&[0; 4], Some(b"value"))].into_iter();
+        store = store.write_batch(Height(versions.len() as u64), &mut changes).unwrap();
+    }
+    assert!(count_directory_bytes(&directory) > 1 << 30);
 }
 
 #[test]

@@ -43,6 +43,7 @@ const LAYOUT: Layout = Layout {
     keyspace_name: "recordings",
     cache_bytes: 128 * 1024 * 1024,
     create_options: KeyspaceCreateOptions::default,
+    collects_garbage: false,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,41 @@ fn an_archive_gets_the_entries_before_the_restart_points_also_after_every_voter_
 }
 
 #[test]
+fn leaders_that_lack_the_next_entry_of_an_archive_hand_over_until_one_has_it() {
+    for (entry_count, fetch_count) in [(2, 0), (7, 1)] {
+        let mut cluster = start_cluster();
+        cluster.restart_node(FIRST_ARCHIVE_INDEX);
+        let archived_index = append_entry(&mut cluster);
+        cluster.stop_node(FIRST_ARCHIVE_INDEX);
+        ALL.into_iter()
+            .for_each(|node| cluster.get_consensus(node).set_archived_index(archived_index));
+        let indexes = Vec::from_iter((0..entry_count).map(|_| append_entry(&mut cluster)));
+        for node in [0, 1] {
+            cluster.wipe_node(node);
+            cluster.run_for_seconds(5);
+            let snapshot = cluster.get_consensus(2).get_status().restart_point;
+            assert!(cluster.get_consensus(node).handle_snapshot_fetched(Some(snapshot)));
+            cluster.run_for_seconds(2);
+        }
+        let (leader, now) = (cluster.wait_for_leader(&ALL), cluster.now);
+        cluster.get_consensus(leader).transfer_leadership(now, Some(0));
+        cluster.run_for_seconds(2);
+        assert_eq!(
+            (cluster.find_leader(&ALL), cluster.get_node(0).fetch_sources.len()),
+            (Some(0), 1)
+        );
+        cluster.restart_node(FIRST_ARCHIVE_INDEX);
+        cluster.run_for_seconds(20);
+        let archive = cluster.get_node(FIRST_ARCHIVE_INDEX);
+        assert_eq!(archive.fetch_sources.len(), fetch_count);
+        assert_eq!(archive.disk.get_entry(indexes[0]).is_some(), fetch_count == 0);
+        let term = cluster.get_consensus(0).get_status().term;
+        cluster.run_for_seconds(20);
+        assert_eq!(cluster.get_consensus(0).get_status().term, term);
+    }
+}
+
+#[test]
 fn voters_drop_the_entries_that_are_archived_or_beyond_the_limit() {
     let mut cluster = start_cluster();
     let [first, second] = [(); 2].map(|()| append_entry(&mut cluster));

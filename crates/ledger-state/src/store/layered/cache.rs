@@ -307,6 +307,10 @@ impl RecordStore for CachedStore {
     fn find_height(&self) -> Option<Height> {
         self.store.find_height()
     }
+
+    fn get_replaced_bytes(&self) -> u64 {
+        self.store.get_replaced_bytes()
+    }
 }
 
 #[cfg(test)]

@@ -53,7 +53,6 @@ pub struct LayeredMap {
     digest: Digest,
     entry_count: usize,
     copied_bytes: u64,
-    sealed_bytes: u64,
 }
 
 pub struct LayeredCursor<'a> {
@@ -97,7 +96,6 @@ impl LayeredMap {
             digest,
             entry_count,
             copied_bytes: 0,
-            sealed_bytes: 0,
         }
     }
 
@@ -115,9 +113,9 @@ impl LayeredMap {
         self.copied_bytes
     }
 
-    /// Returns a running total of the sizes of the change sets.
-    pub fn get_sealed_bytes(&self) -> u64 {
-        self.sealed_bytes
+    /// See [`RecordStore::get_replaced_bytes`].
+    pub fn get_replaced_bytes(&self) -> u64 {
+        self.sealed.load_stack().base.get_replaced_bytes()
     }
 
     /// Returns the address of the base, which identifies it, and the size of the sets above it.
@@ -232,8 +230,6 @@ impl LayeredMap {
         if !self.open_changes.is_empty() {
             let changes = std::mem::take(&mut self.open_changes).into_change_set();
             self.sealed = self.sealed.create_successor(height, changes);
-            self.sealed_bytes +=
-                self.sealed.load_stack().sets.first().map_or(0, |set| set.byte_count);
         }
         let oldest_height = self.sealed.load_stack().sets.last().map(|set| set.height);
         if oldest_height.is_some_and(|oldest| oldest + MAX_UNMERGED_BLOCKS <= height) {

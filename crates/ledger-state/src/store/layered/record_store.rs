@@ -135,6 +135,11 @@ pub trait RecordStore: Send + Sync {
     fn find_height(&self) -> Option<Height> {
         None
     }
+
+    /// Returns a running total of the sizes of the files that only earlier versions need.
+    fn get_replaced_bytes(&self) -> u64 {
+        0
+    }
 }
 
 impl RecordStore for ByteMap {
