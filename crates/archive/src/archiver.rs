@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use leasehold_ledger_core::BlockRecord;
+use leasehold_ledger_state::PrefixKeys;
 use leasehold_protocol::limits::FEED_RETENTION_BLOCKS;
 use leasehold_protocol::{ArchiveStatus, ChangeBlock, Error, Height, NodeIndex};
 
@@ -70,6 +71,7 @@ pub struct Archiver {
     lacks_history: bool,
     replacement: Replacement,
     is_repairing_log: bool,
+    prefix_keys: PrefixKeys,
     unsynced_block_count: usize,
     unsynced_change_count: usize,
     log_index: u64,
@@ -98,6 +100,7 @@ impl Archiver {
             lacks_history: false,
             replacement: Replacement::default(),
             is_repairing_log: false,
+            prefix_keys: PrefixKeys::default(),
             unsynced_block_count: 0,
             unsynced_change_count: 0,
             log_index: 0,
@@ -178,7 +181,9 @@ impl Archiver {
         let Some(last_height) = last_height else { return Ok(false) };
         self.lacks_history = false;
         if block.height > last_height {
-            let changes = block.effects.compute_changes(self.lock_history().get())?;
+            let history = LockedHistory(self.archive.lock_history());
+            let changes = self.prefix_keys.compute_changes(&block.effects, history.get())?;
+            drop(history);
             let (height, sealed_unix_ms) = (block.height, block.sealed_unix_ms);
             self.append_block(&ChangeBlock { height, sealed_unix_ms, changes })?;
         }

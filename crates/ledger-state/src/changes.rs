@@ -32,12 +32,18 @@ pub trait SettledView {
 }
 
 /// A lineage whose row the block has changed by more than a periodic checkpoint.
-struct ChangedLineage<'a> {
+pub(crate) struct ChangedLineage<'a> {
     /// The distinct versions of its keys: before, during and after the block.
     versions: Vec<&'a Arc<Lineage>>,
-    was_locking: bool,
-    is_locking: bool,
-    settles: bool,
+    pub was_locking: bool,
+    pub is_locking: bool,
+    pub settles: bool,
+}
+
+impl ChangedLineage<'_> {
+    pub fn iterate_prefixes(&self) -> impl Iterator<Item = &str> {
+        self.versions[0].table.iterate_prefixes()
+    }
 }
 
 /// Compares the keys of one block.
@@ -84,9 +90,17 @@ impl State {
     /// Passes the settled view to `visit` in key order, as if every lineage settled at this height.
     pub fn visit_settled_records(
         &self,
+        visit: impl FnMut(Change) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.visit_settled_prefix("", visit)
+    }
+
+    pub(crate) fn visit_settled_prefix(
+        &self,
+        prefix: &str,
         mut visit: impl FnMut(Change) -> io::Result<()>,
     ) -> io::Result<()> {
-        let listing = Listing::new("", None, u32::MAX).expect("the limit is not 0");
+        let listing = Listing::new(prefix, None, u32::MAX).expect("the limit is not 0");
         listing.iterate_records(self).try_for_each(|(key, mut view)| {
             let key = key.as_ref();
             self.apply_marked_deletion(key, &mut view, Viewer::Anonymous);
@@ -107,8 +121,15 @@ impl State {
 impl BlockEffects {
     /// Returns the changes in key order. `previous` is the settled view at the parent's height.
     pub fn compute_changes(&self, previous: &impl SettledView) -> io::Result<Vec<Change>> {
+        self.compare_lineages(&self.list_changed_lineages(), previous)
+    }
+
+    pub(crate) fn compare_lineages(
+        &self,
+        lineages: &BTreeMap<DelegationNumber, ChangedLineage<'_>>,
+        previous: &impl SettledView,
+    ) -> io::Result<Vec<Change>> {
         let [parent, state] = self.get_states();
-        let lineages = self.list_changed_lineages();
         let mut writes = BTreeMap::new();
         for write in &self.log.writes {
             writes.extend(write.iterate_keys().map(|key| (key, (write.cause, write.principal))));
@@ -119,12 +140,12 @@ impl BlockEffects {
             previous,
             old_reader: RecordReader::new(parent),
             reader: RecordReader::new(state),
-            lineages: &lineages,
+            lineages,
             writes: &writes,
             end_cause: None,
         };
         let mut changes = Vec::new();
-        for (&origin, lineage) in &lineages {
+        for (&origin, lineage) in lineages {
             let mut compare_key = |key: &str| {
                 comparison.compare_key(key, Some(origin)).map(|change| changes.extend(change))
             };
@@ -135,7 +156,7 @@ impl BlockEffects {
             }
             (lineage.versions.iter().flat_map(|version| version.iterate_keys()))
                 .try_for_each(&mut compare_key)?;
-            for prefix in lineage.versions[0].table.iterate_prefixes() {
+            for prefix in lineage.iterate_prefixes() {
                 // An absent key can have a held credit.
                 (state.iterate_held_keys(prefix).take_while(|key| key.starts_with(prefix)))
                     .try_for_each(&mut compare_key)?;
@@ -153,7 +174,7 @@ impl BlockEffects {
         Ok(changes)
     }
 
-    fn list_changed_lineages(&self) -> BTreeMap<DelegationNumber, ChangedLineage<'_>> {
+    pub(crate) fn list_changed_lineages(&self) -> BTreeMap<DelegationNumber, ChangedLineage<'_>> {
         let mut logged = BTreeMap::<_, Vec<_>>::new();
         for change in &self.log.delegation_changes {
             if !matches!(change.records, ChangedRecords::Values(_)) {

@@ -1,5 +1,7 @@
 //! The causes and principals of settled changes. The fixture checks P8 on every block of every test.
 
+use leasehold_ledger_state::{PrefixKeys, SettledView};
+
 use crate::credits::*;
 use crate::fixture::*;
 use crate::keys::{Match, create_addition};
@@ -71,6 +73,28 @@ fn a_release_or_a_join_settles_the_whole_delegation() {
     game.apply(&[], &["b"]).unwrap();
     game.commit(&mut ledger, None);
     assert_changes(&ledger, &["a=none @1 checkpoint", "b=item release", "p/old=- checkpoint"]);
+}
+
+#[test]
+fn a_settlement_does_not_scan_the_settled_view_for_the_keys_of_a_prefix() {
+    struct LastChanges(Vec<Change>);
+    impl SettledView for LastChanges {
+        fn find_record(&self, key: &str) -> std::io::Result<Option<Change>> {
+            Ok(self.0.iter().find(|change| change.key == key).cloned())
+        }
+
+        fn list_keys(&self, prefix: &str) -> std::io::Result<Vec<String>> {
+            panic!("{prefix} was scanned")
+        }
+    }
+    let (mut ledger, mut game) = start_match(create_delegate("match", &["a"]));
+    let mut prefix_keys = PrefixKeys::default();
+    let locks = prefix_keys.compute_changes(ledger.get_effects(), &LastChanges(Vec::new()));
+    game.apply(&[("p/old", None)], &[]).unwrap();
+    game.commit(&mut ledger, create_finish("done"));
+    assert_changes(&ledger, &["a=0 return", "p/old=- return"]);
+    let changes = prefix_keys.compute_changes(ledger.get_effects(), &LastChanges(locks.unwrap()));
+    assert_eq!(changes.unwrap(), ledger.changes);
 }
 
 #[test]

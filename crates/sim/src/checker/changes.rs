@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use leasehold_ledger_state::{BlockEffects, SettledView, State, Viewer};
+use leasehold_ledger_state::{BlockEffects, PrefixKeys, SettledView, State, Viewer};
 use leasehold_protocol::{
     Answer, Change, ChangeCause, DelegationNumber, KeyList, Query, StateHash, Version,
 };
@@ -29,6 +29,7 @@ pub struct SettledMirror {
     state_hash: StateHash,
     /// The unrestricted listing of that state.
     listing: RecordMap,
+    prefix_keys: PrefixKeys,
 }
 
 impl From<&Change> for Record {
@@ -116,7 +117,12 @@ impl SettledMirror {
         };
         state.visit_settled_records(insert_record).unwrap();
         let listing = list_records(state, Viewer::Unrestricted);
-        let mirror = Self { records, state_hash: state.get_hash(), listing };
+        let mirror = Self {
+            records,
+            state_hash: state.get_hash(),
+            listing,
+            prefix_keys: PrefixKeys::default(),
+        };
         let expected = list_records(state, Viewer::Anonymous);
         assert_eq!(mirror.copy_records(), expected, "P8: the first view is not a listing");
         mirror
@@ -134,6 +140,10 @@ impl SettledMirror {
         }
         self.state_hash = state.get_hash();
         let (before, changes) = (self.copy_records(), effects.compute_changes(self).unwrap());
+        let mut prefix_keys = std::mem::take(&mut self.prefix_keys);
+        let cached_changes = prefix_keys.compute_changes(effects, self).unwrap();
+        assert_eq!(cached_changes, changes, "P8: the changes depend on an archive's restart");
+        self.prefix_keys = prefix_keys;
         assert!(changes.is_sorted_by(|left, right| left.key < right.key), "P8: {changes:?}");
         for change in &changes {
             let old = match change.is_removal() {
