@@ -197,7 +197,12 @@ mod tests {
     fn a_full_memtable_takes_no_further_batch() {
         let directory = tempfile::tempdir().unwrap();
         let create_options = KeyspaceCreateOptions::default;
-        let layout = Layout { keyspace_name: "test", cache_bytes: 0, create_options };
+        let layout = Layout {
+            keyspace_name: "test",
+            cache_bytes: 0,
+            create_options,
+            collects_garbage: false,
+        };
         let builder = fjall::Database::builder(directory.path()).worker_threads_unchecked(0);
         let database = Database::new(builder.open().unwrap(), layout).unwrap();
         for length in [MAX_MEMTABLE_BYTES as usize, 1] {
