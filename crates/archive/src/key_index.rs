@@ -178,7 +178,8 @@ impl KeyIndex {
             let record = (!change.is_removal()).then(|| encode_change(0, change));
             let [old_key, key] =
                 [block.height, Height::ZERO].map(|height| encode_key(&change.key, height));
-            [(old_key, None), (key, record)]
+            // The end of a flush or a compaction can show a reader a part of the batch.
+            [(key, record), (old_key, None)]
         });
         self.write_batch(entries, bounds)
     }

@@ -7,6 +7,7 @@ use std::{fs, io, thread};
 use fjall::config::PinningPolicy;
 use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions};
 use leasehold_ledger_state::StoreChange;
+use lsm_tree::SeqNo;
 
 use crate::compaction::{
     GarbageMonitor, MAX_RUNS_DURING_MAJOR_COMPACTION, run_compaction_step, run_major_compaction,
@@ -92,7 +93,9 @@ impl Database {
     /// Returns once no compaction is due.
     pub fn compact_tables(&self) -> io::Result<()> {
         while run_compaction_step(&self.keyspace)? {}
-        Ok(())
+        // fjall keeps replaced tables for its snapshots until a later compaction. The store takes none.
+        let mut versions = self.keyspace.tree.get_version_history_lock();
+        versions.maintenance(self.keyspace.path(), SeqNo::MAX).map_err(convert_write_error)
     }
 }
 

@@ -22,7 +22,7 @@ fn build_chain() -> Vec<Arc<BlockRecord>> {
     let build_block = |index: usize| {
         let (signer, body) = match (index, assignment) {
             (0, _) => (EXECUTOR, create_register("first", 10)),
-            (_, None) => (OWNER, Body::Delegate(create_delegate("match", &["item"]).into())),
+            (_, None) => (OWNER, Body::Delegate(create_delegate("match", &["item"]))),
             (_, Some(Assignment { number, lease, .. })) => {
                 let checkpoint = ledger.create_update(number, &index.to_string(), None);
                 (EXECUTOR, ledger.create_commit(lease, vec![checkpoint]))
