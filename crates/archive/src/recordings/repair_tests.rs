@@ -190,7 +190,8 @@ impl Cluster {
         let blocks = self.blocks[first..].iter();
         for block in blocks.filter(|block| block.get_state().get_height() > height).take(max_count)
         {
-            node.writer.apply_block(block).unwrap();
+            let result = node.writer.apply_block(block);
+            node.writer.handle_corruption(result).unwrap();
         }
     }
 
@@ -205,6 +206,15 @@ impl Cluster {
     fn is_current(&self, index: usize) -> bool {
         let node = self.nodes[index].as_ref();
         node.is_some_and(|node| node.recordings.is_current(self.ledger.get_height()))
+    }
+
+    fn corrupt_table(&mut self, marker: &[u8]) {
+        self.get_node(0).recordings.lock_store().get().write_table();
+        self.stop_node(0);
+        // Otherwise its batches would hide the table.
+        fs::write(self.get_path(0).join("recordings/0.jnl"), "").unwrap();
+        self.corrupt_file("recordings/keyspaces/1/tables", None, marker);
+        self.start_node(0);
     }
 
     /// Changes the first byte of `marker` in the first archive's file with `extension`.
@@ -225,12 +235,7 @@ fn a_corrupt_table_costs_only_its_unreadable_chunks_although_the_peer_is_empty()
     let origins =
         Vec::from_iter((0..20).map(|byte| cluster.play_match(&[0], &[b'a' + byte; 5000])));
     cluster.send_blocks(0, 0, usize::MAX);
-    cluster.get_node(0).recordings.lock_store().get().write_table();
-    cluster.stop_node(0);
-    // Otherwise its batches would hide the table.
-    fs::write(cluster.get_path(0).join("recordings/0.jnl"), "").unwrap();
-    cluster.corrupt_file("recordings/keyspaces/1/tables", None, &[b'k'; 5000]);
-    cluster.start_node(0);
+    cluster.corrupt_table(&[b'k'; 5000]);
     for _ in 0..2 {
         cluster.repair_node(0);
         cluster.send_blocks(1, 0, usize::MAX);
@@ -248,6 +253,23 @@ fn a_corrupt_table_costs_only_its_unreadable_chunks_although_the_peer_is_empty()
             "{lost:?}"
         );
     }
+}
+
+#[test]
+fn the_expiry_of_a_corrupt_recording_keeps_the_others() {
+    let mut cluster = Cluster::start(1, |settings| settings.retained_blocks = 20);
+    for byte in [b'a', b'b'] {
+        cluster.play_match(&[0], &[byte; 5000]);
+    }
+    cluster.advance_blocks(14);
+    let origin = cluster.play_match(&[0], b"");
+    cluster.send_blocks(0, 0, usize::MAX);
+    cluster.corrupt_table(&[b'a'; 5000]);
+    cluster.advance_blocks(6);
+    cluster.send_blocks(0, 0, usize::MAX);
+    assert!(cluster.get_path(0).join("recordings.replaced").exists());
+    cluster.repair_node(0);
+    assert!(cluster.get_node(0).has_match(origin));
 }
 
 #[test]

@@ -50,6 +50,9 @@ struct ClusterStatus {
     groups: Vec<Group>,
     /// `None` if no node has recovered.
     quotas: Option<QuotasResponse>,
+    /// The ledger and an archive can take what a stopping executor has.
+    #[serde(skip)]
+    permits_drain: bool,
 }
 
 #[derive(Serialize)]
@@ -176,7 +179,11 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         serving.filter(|status| status.role == NodeRole::Leader).max_by_key(|status| status.term);
     // Any restart during a dispute may remove a digest that the chain needs.
     let is_disputed = statuses.iter().flatten().any(|it| it.agreement == Agreement::Disputed);
-    let active_leader = leader.filter(|_| !is_disputed);
+    // An executor's memory may have the only copy of a recording while no archive runs.
+    let archives = &reports[first_archive..];
+    let permits_drain = leader.is_some()
+        && !is_disputed
+        && (archives.is_empty() || archives.iter().any(Option::is_some));
     // The leases' own height, because an unreachable node delays them until after `statuses`.
     let (mut height, mut leases, mut groups) = (0, Vec::new(), Vec::new());
     let mut quotas = None;
@@ -213,7 +220,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
     };
     let executors = leases.iter().map(|lease| Executor {
         name: lease.executor.clone(),
-        safe_to_restart: active_leader.is_some()
+        safe_to_restart: permits_drain
             && can_move_delegations(&leases, height, |name| name == lease.executor),
         unprotected_count: count_members(&|it| {
             it.primary_lease == lease.id && it.standby_lease.is_none()
@@ -231,6 +238,7 @@ async fn read_cluster_status(context: &Context) -> Result<ClusterStatus> {
         relays: relays.map_err(|error| Failure::new("invalid", error.to_string()))?,
         groups,
         quotas,
+        permits_drain,
     })
 }
 
@@ -277,11 +285,8 @@ impl ClusterStatus {
                 .is_some_and(|(name, number)| name == host && number.parse::<u16>().is_ok())
         };
         let leases = self.executors.iter().map(|executor| &executor.lease);
-        (leases.clone().any(|lease| is_on_host(&lease.executor))).then(|| {
-            self.leader.is_some()
-                && !self.disputed
-                && can_move_delegations(leases, self.height, is_on_host)
-        })
+        (leases.clone().any(|lease| is_on_host(&lease.executor)))
+            .then(|| self.permits_drain && can_move_delegations(leases, self.height, is_on_host))
     }
 }
 

@@ -197,6 +197,18 @@ fn a_delayed_token_reads_nothing_younger_than_its_delay() {
 }
 
 #[test]
+fn no_executor_is_safe_to_restart_while_all_archives_are_down() {
+    run_system(add_archives, async |system| {
+        for (archive, expected) in ARCHIVES.into_iter().zip([true, false]) {
+            system.kill_node(archive)?;
+            let status = Cli::new(system).run_json("status");
+            assert_eq!(status["executors"][0]["safe_to_restart"], expected, "{status}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn prints_a_recording_with_added_and_released_keys() {
     run_system(add_archives, async |system| {
         let cli = Cli::new(system);
