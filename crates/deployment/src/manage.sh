@@ -210,15 +210,34 @@ wait_for_node() {
     [ "$answer" = current ] || echo "$name gets its recordings once the other archives are restarted" >&2
 }
 
+# Whether the configuration on the host of the archive $1 has the archive $2, or cannot be read.
+lists_archive() (
+    select_node "$1"
+    configuration=$(run_on_host "cat $target/node.toml" </dev/null) || return 0
+    echo "$configuration" | grep -qxF "$(grep -m 1 '^index = ' "$nodes/$2/node.toml")"
+)
+
 # Whether the selected archive was installed before all of the others were added. They may be unable to
 # copy its recordings until its restart, which keeps its disk.
 lists_no_other_archive() {
-    is_archive "$name" || return 1
-    configuration=$(read_host_file "$target/node.toml" </dev/null) && [ -n "$configuration" ] || return 1
+    is_archive "$name" && [ -n "$(list_other_archives)" ] || return 1
     for archive in $(list_other_archives); do
-        ! echo "$configuration" | grep -qxF "$(grep -m 1 '^index = ' "$nodes/$archive/node.toml")" || return 1
+        ! lists_archive "$name" "$archive" || return 1
     done
-    [ -n "$(list_other_archives)" ]
+}
+
+# Returns once another archive has the recordings of the selected one, or if no other exists.
+wait_for_successor() {
+    [ -n "$(list_other_archives)" ] || return 0
+    peers=
+    answer="it and the others were never in one host list"
+    for archive in $(list_other_archives); do
+        if lists_archive "$archive" "$name" || lists_archive "$name" "$archive"; then peers="$peers $archive"; fi
+    done
+    # shellcheck disable=SC2086 # A node's name is one word.
+    [ -n "$peers" ] && wait_for_recordings '^current$' $peers && return
+    echo "$name may have the only copy of a recording: $answer. To remove it anyway, stop it first." >&2
+    exit 1
 }
 
 is_on_chain() {
@@ -326,11 +345,7 @@ copy_certificate() {
 
 # Stops the node, and deletes its unit, configuration and keys. Its data directory stays.
 remove_node() {
-    # shellcheck disable=SC2046 # A node's name is one word.
-    if is_archive "$name" && [ -n "$(list_other_archives)" ] && is_running &&
-        ! wait_for_recordings '^current$' $(list_other_archives); then
-        echo "$name stays, because no other archive is current: $answer" >&2 && exit 1
-    fi
+    if is_archive "$name" && is_running; then wait_for_successor; fi
     run_on_host "systemctl disable --now $unit && rm -r /etc/systemd/system/$unit $target"
     rm -r "${nodes:?}/$name"
 }
