@@ -8,19 +8,20 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{fs, io, thread};
 
-use leasehold_protocol::wire::{ChunkSource, ChunkUpload};
-use leasehold_protocol::{DelegationNumber, EntryIndex, Error, Height};
+use leasehold_protocol::wire::{ChunkSource, ChunkUpload, decode_value, encode_value};
+use leasehold_protocol::{DelegationNumber, EntryIndex, Error, Height, NodeIndex};
 use serde::{Deserialize, Serialize};
 
 use super::Recordings;
 use super::catalog::Recording;
 use super::chunks::check_chunk;
 use super::salvage::Salvage;
-use super::store::{ChunkKind, GAP_TABLE, RETENTION_TABLE, SegmentId, View};
+use super::store::{ChunkKind, GAP_TABLE, Header, RETENTION_TABLE, SegmentId, View};
 use super::writer::StoreChange;
 use crate::FetchLedgerHeight;
+use crate::files::sync_directory;
 
 const CATALOG_PAGE_LENGTH: usize = 2048;
 const RECORDINGS_PER_STEP: usize = 256;
@@ -32,6 +33,9 @@ const MIN_ROUND_DELAY: Duration = Duration::from_secs(1);
 const MAX_ROUND_DELAY: Duration = Duration::from_secs(10);
 /// Every round asks for all holes again, so a long one delays the next by this multiple.
 const ROUND_DELAY_FACTOR: u32 = 10;
+
+/// Exists once blocks were skipped, and has the index of each peer whose catalog has made up for all.
+const CATALOG_PEERS_FILE: &str = "catalog-peers";
 
 /// A retention height and an origin.
 type CatalogPosition = (u64, u64);
@@ -62,6 +66,8 @@ pub enum CopyAnswer {
 
 /// Another archive.
 pub trait RecordingPeer: Send {
+    fn get_index(&self) -> NodeIndex;
+
     fn send_request(&mut self, request: &CopyRequest) -> Result<CopyAnswer, Error>;
 }
 
@@ -245,6 +251,39 @@ impl Copier {
         self.ledger_height.is_some_and(|(_, height)| self.recordings.get_height() >= height)
     }
 
+    /// Returns whether the catalog has what every peer knows of the blocks that were ever skipped.
+    fn complete_catalog(&mut self) -> io::Result<bool> {
+        let header = self.recordings.read_view(|view| view.read_header());
+        let Header { height, skipped_heights, .. } = header.map_err(io::Error::other)?;
+        let directory = self.recordings.settings.directory.clone();
+        let path = directory.join(CATALOG_PEERS_FILE);
+        let indexes = Vec::from_iter(self.peers.iter().map(|peer| peer.client.get_index()));
+        let known_indexes: Vec<NodeIndex> = match path.try_exists()? {
+            true => {
+                fs::read(&path).ok().and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default()
+            }
+            false => indexes.clone(),
+        };
+        if skipped_heights.is_none() && indexes.iter().all(|index| known_indexes.contains(index)) {
+            return Ok(true);
+        }
+        let copy_missing = |recordings: &Recordings, peer: &mut dyn RecordingPeer| {
+            let heights = match known_indexes.contains(&peer.get_index()) {
+                true => skipped_heights,
+                false => Some((Height::ZERO, height)),
+            };
+            heights.map_or(Ok(()), |heights| copy_catalog(recordings, peer, heights))
+        };
+        if !self.test_salvage(Salvage::has_copied_catalog) || !self.ask_peers(copy_missing) {
+            return Ok(false);
+        }
+        // If a power loss empties the file, all peers are asked again.
+        fs::write(&path, encode_value(&indexes))?;
+        sync_directory(&directory)?;
+        let end = skipped_heights.map(StoreChange::CatalogEnd);
+        Ok(end.is_none_or(|end| self.recordings.apply_change(end).is_ok()))
+    }
+
     pub(super) fn start_round(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.error = None);
         // Without a peer, a copy would gain nothing, and readers would wait for it.
@@ -256,13 +295,7 @@ impl Copier {
             return drop(self.recordings.apply_change(StoreChange::Discard));
         }
         let epoch = self.recordings.lock_repairs().epoch;
-        let header = self.recordings.read_view(|view| view.read_header());
-        let mut has_catalog = header.is_ok();
-        if let Some(heights) = header.ok().and_then(|header| header.skipped_heights) {
-            has_catalog = self.test_salvage(Salvage::has_copied_catalog)
-                && self.ask_peers(|recordings, peer| copy_catalog(recordings, peer, heights))
-                && self.recordings.apply_change(StoreChange::CatalogEnd(heights)).is_ok();
-        }
+        let has_catalog = self.complete_catalog().unwrap_or(false);
         let is_conclusive =
             has_catalog && self.test_salvage(|_| false) && self.has_caught_up(epoch);
         self.round_epoch = is_conclusive.then_some(epoch);

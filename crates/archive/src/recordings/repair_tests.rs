@@ -25,6 +25,10 @@ type Network = Arc<Mutex<([Option<Arc<Recordings>>; 3], Height)>>;
 struct LocalPeer(Network, usize);
 
 impl RecordingPeer for LocalPeer {
+    fn get_index(&self) -> NodeIndex {
+        self.1 as NodeIndex
+    }
+
     fn send_request(&mut self, request: &CopyRequest) -> Result<CopyAnswer, Error> {
         let peer = self.0.lock().unwrap().0[self.1].clone();
         peer.ok_or_else(|| Error::Unavailable("it is down".to_owned()))?.answer_peer(request)
@@ -366,6 +370,23 @@ fn an_archive_is_not_current_while_it_replays_or_has_not_asked_for_a_gap() {
         assert!(!cluster.is_current(0));
         cluster.get_node(0).run_round();
         assert!(cluster.is_current(0) && cluster.get_node(0).has_match(origin));
+    }
+}
+
+#[test]
+fn an_archive_asks_a_peer_that_it_did_not_list_when_it_skipped_blocks() {
+    let mut cluster = Cluster::start(2, |_| {});
+    let origin = cluster.play_match(&[1], b"");
+    cluster.send_blocks(1, 0, usize::MAX);
+    cluster.ledger.skip_blocks(2 * RESUMABLE_BLOCKS);
+    for archive_count in [1, 2] {
+        cluster.archive_count = archive_count;
+        cluster.start_node(0);
+        cluster.advance_blocks(1);
+        (0..2).for_each(|index| cluster.send_blocks(index, cluster.blocks.len() - 1, 1));
+        cluster.get_node(0).run_round();
+        assert!(cluster.is_current(0));
+        assert_eq!(cluster.get_node(0).has_match(origin), archive_count == 2);
     }
 }
 

@@ -231,6 +231,10 @@ impl Peer for BlockingClient {
 }
 
 impl RecordingPeer for CopyingClient {
+    fn get_index(&self) -> NodeIndex {
+        self.0.archive.index
+    }
+
     fn send_request(&mut self, request: &CopyRequest) -> Result<CopyAnswer, Error> {
         self.2.block_on(self.0.copy_recordings(&self.1, request)).map_err(convert_error)
     }
