@@ -382,3 +382,33 @@ fn hears_a_client_with_unread_responses_only_while_its_input_arrives() {
     lobby.run_blocks(TIMEOUT_BLOCKS);
     assert_eq!(lobby.list_views(0, 0), [FIRST, BOTH, FIRST]);
 }
+
+/// Bug 491. A successor cannot tell the new player from the one whose connect it has.
+#[test]
+fn admits_a_reset_slots_player_only_once_no_revert_can_undo_the_disconnect() {
+    for is_released in [true, false] {
+        let mut lobby = start_players(|request| request);
+        lobby.cluster.executors[0].credit = 0;
+        if is_released {
+            lobby.send_requests(1, &[ExecutorRequest::Release { channel: 0 }]);
+        }
+        let delegation = lobby.assignment.number;
+        lobby.cluster.submit(Body::ResetSlot { delegation, slot: 2, generation: 0 });
+        let scope = Scope { slot_generation: 1, ..create_sender_options().to_scope().unwrap() };
+        let mut open = create_player_open(lobby.assignment, 2, scope);
+        open.writer = open.writer.map(|claim| SlotClaim { holder_id: 0x1_0000_0001, ..claim });
+        let fence = FenceCondition { needs_vacancy: false, holder_tag: (!is_released).into() };
+        let player = lobby.open_with_fence(open, fence);
+        let is_open = |lobby: &Lobby| !lobby.list_views(player, 0).is_empty();
+        lobby.run_blocks(2);
+        assert!(!is_open(&lobby), "is_released {is_released}");
+        lobby.cluster.executors[0].credit = 400;
+        for _ in 0..10 {
+            if !is_open(&lobby) {
+                lobby.run_blocks(1);
+            }
+        }
+        assert!(is_open(&lobby), "is_released {is_released}");
+        assert_eq!(lobby.read_committed_view(), FIRST, "is_released {is_released}");
+    }
+}

@@ -54,8 +54,8 @@ impl Channels {
         slots: u64,
     ) {
         delegation.presence.lost_channels.retain(|lost| slots >> lost.slot & 1 == 0);
-        delegation.presence.departed |= slots;
         let Presence { connected, undecided } = delegation.presence.state;
+        delegation.presence.departed |= slots & (connected | undecided);
         let state = Presence { connected: connected & !slots, undecided: undecided & !slots };
         self.publish_presence((index, delegation), state);
     }

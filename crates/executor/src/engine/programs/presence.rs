@@ -94,7 +94,8 @@ impl Programs {
         }
         let delegation = &mut context.delegations[index];
         let view = delegation.machine.get_connected_slots();
-        delegation.presence.departed &= view & !change.map_or(0, |(slot, _)| 1 << slot);
+        let pending = if observes_presence { view } else { 0 };
+        delegation.presence.departed &= pending & !change.map_or(0, |(slot, _)| 1 << slot);
         self.matches[index].as_mut().expect("it was found above").has_pending_presence =
             observes_presence && delegation.presence.find_change(view).is_some();
         Ok(())

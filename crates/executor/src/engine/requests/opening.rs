@@ -241,13 +241,6 @@ impl Opening<'_> {
         let (slot, writer) = claim.map(|claim| self.take_slot(index, &claim)).transpose()?.unzip();
         let delegation = &mut self.delegations[index];
         if let Some(claim) = claim {
-            // The reset that has admitted a new holder may precede this executor's start.
-            if claim.rank.is_none()
-                && delegation.terms.slot_generations.get_generation(claim.slot) > 0
-            {
-                let slots = delegation.presence.state.undecided & 1 << claim.slot;
-                self.channels.disconnect_slots((index, delegation), slots);
-            }
             self.channels.connect_slot((index, delegation), claim.slot);
             // The next scan then notices if a deferred open has outlived its client.
             self.channels.connections[self.connection].is_silent = false;
@@ -306,8 +299,10 @@ impl Opening<'_> {
             self.take_slot(index, &SlotClaim { attempt, ..*claim })?;
             self.delegations.schedule.request_fence_commit(index, self.now);
         }
+        let is_reset_committed = self.poll_reset(index, claim.slot);
         let delegation = &mut self.delegations[index];
-        let is_committed = delegation.iterate_uncommitted_fences().all(|it| it != claim.slot);
+        let is_committed = is_reset_committed
+            && delegation.iterate_uncommitted_fences().all(|it| it != claim.slot);
         if is_committed {
             delegation.waiting_slots.remove(&claim.slot);
         } else {
@@ -318,6 +313,27 @@ impl Opening<'_> {
                 delegation.former_writer_contact.max(contact_time.unwrap_or_default());
         }
         Ok(is_committed)
+    }
+
+    /// Returns whether the ledger has the program's disconnect of a reset slot's previous player.
+    /// Before, a successor's program would take the new holder for that player.
+    fn poll_reset(&mut self, index: DelegationIndex, slot: SlotIndex) -> bool {
+        let delegation = &mut self.delegations[index];
+        if delegation.terms.slot_generations.get_generation(slot) == 0 {
+            return true;
+        }
+        // The reset may precede this executor's start.
+        let undecided = delegation.presence.state.undecided & 1 << slot;
+        self.channels.disconnect_slots((index, delegation), undecided);
+        let view = delegation.machine.get_connected_slots();
+        let uncommitted =
+            (view & delegation.presence.departed) | (!view & delegation.committed.connected_slots);
+        if delegation.terms.program.is_none() || uncommitted & 1 << slot == 0 {
+            return true;
+        }
+        self.delegations.schedule.mark_changed(index, 0, self.now);
+        self.delegations.schedule.request_explicit(index, self.now);
+        false
     }
 
     fn has_waiting_open(&self, index: DelegationIndex, slot: SlotIndex) -> bool {

@@ -32,6 +32,8 @@ pub(in crate::engine) struct CommittedState {
     sequence: Sequence,
     height: Height,
     slots: SlotProgresses,
+    /// The slots that a successor's program could see as connected, also by a checkpoint in flight.
+    pub connected_slots: u64,
 }
 
 /// What becomes the committed state if a checkpoint commits.
@@ -43,6 +45,7 @@ pub(in crate::engine) struct PendingState {
     added_bytes: u32,
     sequence: Sequence,
     slots: SlotProgresses,
+    connected_slots: u64,
 }
 
 enum PendingRecords {
@@ -73,6 +76,7 @@ impl CommittedState {
             records: Arc::unwrap_or_clone(grant.records),
             sequence: grant.sequence,
             height: grant.assignment.start_height,
+            connected_slots: grant.connected_slots,
         }
     }
 
@@ -93,6 +97,7 @@ impl CommittedState {
             added_bytes: 0,
             sequence: member.committed_sequence,
             height: member.committed_height,
+            connected_slots: u64::MAX,
             slots: machine.get_slots().iter().map(get_progress).collect(),
         }
     }
@@ -164,7 +169,8 @@ impl CommittedState {
             Some(_) => PendingRecords::Copy(Box::new(records.to_compact())),
         };
         let keys = sources.map(|sources| Box::new((machine.get_keys().clone(), sources)));
-        let state = PendingState { added_bytes: self.added_bytes, records, keys, sequence, slots };
+        let (added_bytes, connected_slots) = (self.added_bytes, machine.get_connected_slots());
+        let state = PendingState { added_bytes, records, keys, sequence, slots, connected_slots };
         (checkpoint, state)
     }
 
@@ -191,7 +197,14 @@ impl CommittedState {
         updates.first()?;
         updates.sort_unstable_by_key(|update| update.slot);
         let (records, sequence) = (PendingRecords::Unchanged, self.sequence);
-        let state = PendingState { records, keys: None, added_bytes: 0, sequence, slots };
+        let state = PendingState {
+            records,
+            keys: None,
+            added_bytes: 0,
+            sequence,
+            slots,
+            connected_slots: self.connected_slots,
+        };
         Some((Checkpoint::create_fence(machine.get_number(), sequence, updates), state))
     }
 
@@ -213,5 +226,6 @@ impl CommittedState {
             (self.records.get_value_bytes() + count_key_charge(self.keys.get_keys())) as u32;
         self.added_bytes = self.added_bytes.saturating_sub(state.added_bytes);
         (self.sequence, self.slots, self.height) = (state.sequence, state.slots, height);
+        self.connected_slots = state.connected_slots;
     }
 }

@@ -428,6 +428,8 @@ impl Delegations {
         ending: Option<&Ending>,
         now: Time,
     ) {
+        let Delegation { committed, machine, .. } = &mut self.table[index];
+        committed.connected_slots |= machine.get_connected_slots();
         let delegation = &mut self.table[index];
         ending.inspect(|&ending| delegation.machine.stop_applying(ending.clone()));
         delegation.is_suspended &= ending.is_none();
