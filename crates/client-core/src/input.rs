@@ -94,6 +94,11 @@ impl Core {
                     }
                     return Err(error);
                 }
+                (Frame::Hello(Err(error)), None) if relays.get_handle(connection).is_some() => {
+                    // Only the voters can tell whether the chain was restored, or this relay is wrong.
+                    ledger.request_addresses(environment, true);
+                    return Err(error);
+                }
                 (Frame::Hello(result), None) => result?,
                 (Frame::Messages(payload), Some(source)) => {
                     for response in decode_messages(payload) {

@@ -252,6 +252,21 @@ impl Codec {
                 }
             }
         }
+        self.wrap_suffix(output, start);
+    }
+
+    /// Appends `part` of a frame, whose header the caller writes too. So a large payload can be encoded
+    /// as the socket accepts it. No other payload may come between its parts.
+    pub fn encode_frame_part(&mut self, output: &mut Vec<u8>, part: &[u8]) {
+        if matches!(self.framing, Framing::LengthPrefixed | Framing::WebSocket(_)) {
+            let start = output.len();
+            output.extend_from_slice(part);
+            self.wrap_suffix(output, start);
+        }
+    }
+
+    #[inline]
+    fn wrap_suffix(&mut self, output: &mut Vec<u8>, start: usize) {
         if matches!(self.framing, Framing::WebSocket(_)) {
             wrap_in_messages(output, start);
         }

@@ -283,6 +283,15 @@ impl ConnectionPermit {
         identify_host(self.address)
     }
 
+    /// As `get_host`, but for a trusted proxy's connection that of the client which it has named.
+    pub fn find_client_host(&self) -> std::net::Ipv6Addr {
+        let proxied_host = lock_table(&self.limiter.table).proxied_hosts.get(&self.id).copied();
+        match proxied_host.unwrap_or_else(|| self.get_host()) {
+            IpAddr::V4(address) => address.to_ipv6_mapped(),
+            IpAddr::V6(address) => address,
+        }
+    }
+
     /// Returns `None` unless the peer is a trusted proxy.
     pub fn get_proxied_connection(&self) -> Option<ProxiedConnection> {
         let Self { address: proxy, id, ref limiter, .. } = *self;

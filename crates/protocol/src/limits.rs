@@ -83,6 +83,9 @@ pub const MAX_GRANT_READ_BYTES: usize = 1024 * 1024;
 /// The grants that a lease takes before its executor has measured its link: 1.3 s at 100 Mbit/s.
 pub const INITIAL_INTAKE_BYTES: u64 = 16 * 1024 * 1024;
 
+/// A holder's messages beyond this rate do not reach a client that cannot keep up with them.
+pub const ASSURED_MESSAGE_BYTES_PER_S: u32 = 4 * 1024;
+
 /// An executor renews its lease after this many blocks.
 pub const RENEWAL_BLOCKS: u64 = 3;
 /// In its first `LEADER_GRACE_BLOCKS` a leader expires only leases that are overdue by as many.

@@ -78,6 +78,8 @@ pub enum Request {
 #[derive(Clone, Debug)]
 pub enum Command {
     Broadcast(Audience, Bytes),
+    /// A writer's message beyond its assured rate, which a slow spectator does not get.
+    BroadcastOptional(Audience, Bytes),
     /// Sends both payloads, and then the audience's later broadcasts.
     Attach {
         spectator: SpectatorId,

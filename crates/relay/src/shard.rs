@@ -221,6 +221,12 @@ impl<T: Transport> Shard<T> {
                         }
                     }
                 }
+                Command::BroadcastOptional(audience, payload) => {
+                    self.flush_audience(now, audience);
+                    self.send_to_members(now, audience, |it| {
+                        it.send_optional_message(now, &payload)
+                    });
+                }
                 Command::Tick => has_tick = true,
                 command => self.run_spectator_command(now, command),
             }
@@ -252,7 +258,13 @@ impl<T: Transport> Shard<T> {
         let connection = &mut self.connections[slot];
         match command {
             Command::Attach { audience, payloads, .. } => {
-                connection.outbox.send_snapshot(now, payloads.concat().into());
+                match payloads[1].len() > BROADCAST_TARGET_BYTES {
+                    // All that open at one position share it.
+                    true => {
+                        payloads.into_iter().for_each(|it| connection.outbox.send_snapshot(now, it))
+                    }
+                    false => connection.outbox.send_snapshot(now, payloads.concat().into()),
+                }
                 self.flush_audience(now, audience);
                 let members = self.audiences.entry(audience).or_insert_with(|| Members {
                     slots: Vec::new(),
@@ -275,7 +287,7 @@ impl<T: Transport> Shard<T> {
             }
             Command::AnswerRenewal(_, error) => self.answer_renewal(slot, error),
             Command::Close(_, payload) => self.close_connection(now, slot, &payload),
-            Command::Broadcast(..) | Command::Tick => {}
+            Command::Broadcast(..) | Command::BroadcastOptional(..) | Command::Tick => {}
         }
     }
 
@@ -283,9 +295,22 @@ impl<T: Transport> Shard<T> {
         let members = self.audiences.get_mut(&audience);
         let Some(members) = members.filter(|members| !members.pending.is_empty()) else { return };
         members.heartbeat_time = now + RELAY_HEARTBEAT_INTERVAL;
-        let (payload, mut slow_slots) = (std::mem::take(&mut members.pending).into(), Vec::new());
+        let payload = std::mem::take(&mut members.pending).into();
+        self.send_to_members(now, audience, |outbox| outbox.send_broadcast(now, &payload));
+    }
+
+    /// Interrupts the members for which `send` returns false.
+    fn send_to_members(
+        &mut self,
+        now: Time,
+        audience: Audience,
+        send: impl Fn(&mut Outbox<T>) -> bool,
+    ) {
+        let (Some(members), mut slow_slots) = (self.audiences.get(&audience), Vec::new()) else {
+            return;
+        };
         for &slot in &members.slots {
-            if !self.connections[slot].outbox.send_broadcast(now, &payload) {
+            if !send(&mut self.connections[slot].outbox) {
                 slow_slots.push(slot);
             }
         }

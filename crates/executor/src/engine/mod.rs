@@ -302,6 +302,10 @@ impl Engine {
         self.channels.connections.insert(now)
     }
 
+    pub fn set_connection_host(&mut self, id: ConnectionId, host_id: u128) {
+        self.channels.connections[id].host_id = host_id;
+    }
+
     /// Closes the connection's channels, and ends its output with `Disconnect`.
     pub fn disconnect_client(&mut self, id: ConnectionId, error: Error) {
         self.channels.disconnect_client(&mut self.delegations, id, error);

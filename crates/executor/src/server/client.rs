@@ -187,7 +187,9 @@ impl Client {
                     Phase::Open(id) => engine.handle_client_payload(id, payload, queue_delay, *now),
                     _ => {
                         Hello::decode(payload, *chain_id)?;
-                        self.phase = Phase::Open(engine.open_connection(*now));
+                        let id = engine.open_connection(*now);
+                        engine.set_connection_host(id, self.permit.find_client_host().to_bits());
+                        self.phase = Phase::Open(id);
                     }
                 }
                 Ok(())

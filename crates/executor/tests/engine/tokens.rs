@@ -254,6 +254,33 @@ fn keeps_observer_channels_for_the_owner_and_other_tokens() {
 }
 
 #[test]
+fn admits_a_relay_although_another_host_has_all_channels_of_its_token() {
+    let mut fixture = Fixture::new();
+    let assignment = fixture.delegate("m", 1);
+    let access = Access::Observer { origin: assignment.origin };
+    let token = sign_token(&get_owner_key(), access, Height(1000));
+    let open = Open { token, writer: None, ..create_open(assignment) };
+    let observers = Vec::from_iter(std::iter::from_fn(|| fixture.open_channel(open.clone()).ok()));
+    for (observer, _) in &observers {
+        fixture.engine.set_connection_host(observer.connection, 1);
+    }
+    let (relay, _) = fixture.open_channel(open.clone()).unwrap();
+    let reason = fixture.expect_close(&observers[767].0);
+    assert!(matches!(reason, CloseReason::Error(Error::Overloaded { .. })), "{reason:?}");
+
+    let connection = observers[767].0.connection;
+    fixture.send_requests(connection, &[ExecutorRequest::Open(Box::new(open))]);
+    fixture.engine.run_tasks(fixture.now);
+    let responses = fixture.receive_responses(connection);
+    assert!(
+        responses.iter().any(|response| find_close_reason(response).is_some()),
+        "{responses:?}"
+    );
+    let responses = fixture.receive_responses(relay.connection);
+    assert!(responses.iter().all(|response| find_close_reason(response).is_none()));
+}
+
+#[test]
 fn opens_no_channel_for_a_delayed_token() {
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);

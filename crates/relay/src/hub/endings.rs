@@ -49,7 +49,13 @@ impl Ending {
 }
 
 #[derive(Default)]
-pub(super) struct Endings(FxHashMap<DelegationNumber, Lookup>);
+pub(super) struct Endings {
+    lookups: FxHashMap<DelegationNumber, Lookup>,
+    /// The lineage's latest delegation, if that was resumable at the last answer.
+    resumable: Option<Box<DelegationInfo>>,
+    /// `Time::MAX` while a query for it is pending.
+    resumable_query_time: Time,
+}
 
 impl Endings {
     /// Returns the ending of `number` if it is known, and otherwise asks the ledger when that is due.
@@ -59,7 +65,7 @@ impl Endings {
         key: LineageKey,
         number: DelegationNumber,
     ) -> Option<&Ending> {
-        let lookup = self.0.entry(number).or_insert(Lookup::Due(Time::ZERO));
+        let lookup = self.lookups.entry(number).or_insert(Lookup::Due(Time::ZERO));
         if matches!(*lookup, Lookup::Due(time) if context.now >= time) {
             *lookup = Lookup::Pending;
             let query = Query::Delegations { numbers: vec![number], with_keys: false };
@@ -68,9 +74,38 @@ impl Endings {
         if let Lookup::Known(ending) = lookup { Some(ending) } else { None }
     }
 
+    /// Returns the latest delegation if it is known to be resumable, and asks the ledger once per block.
+    /// The relay's handle reports no end of a delegation that it has not followed.
+    pub fn find_resumable(
+        &mut self,
+        context: &mut Context,
+        key: LineageKey,
+    ) -> Option<&DelegationInfo> {
+        if context.now >= self.resumable_query_time {
+            self.resumable_query_time = Time::MAX;
+            context.start_query(
+                key,
+                Purpose::Resumable,
+                Query::DelegationByOrigin(key.origin),
+                None,
+            );
+        }
+        self.resumable.as_deref()
+    }
+
+    pub fn handle_resumable_reply(&mut self, now: Time, reply: Result<Reply>) {
+        self.resumable_query_time = now + BLOCK_TIME;
+        if let Ok(Reply::Answer(_, Answer::Delegations(mut found))) = reply {
+            let is_resumable = |info: &DelegationInfo| {
+                info.end.as_ref().is_some_and(|end| end.continuation == Continuation::Resumable)
+            };
+            self.resumable = found.pop().flatten().filter(is_resumable).map(Box::new);
+        }
+    }
+
     /// Bounds the memory that invented positions take.
     pub fn remove_unused(&mut self, is_used: impl Fn(DelegationNumber) -> bool) {
-        self.0.retain(|&number, lookup| {
+        self.lookups.retain(|&number, lookup| {
             is_used(number) || matches!(lookup, Lookup::Known(ending) if ending.is_found())
         });
     }
@@ -82,7 +117,7 @@ impl Endings {
         number: DelegationNumber,
         reply: Result<Reply>,
     ) {
-        let Some(lookup) = self.0.get_mut(&number) else { return };
+        let Some(lookup) = self.lookups.get_mut(&number) else { return };
         let retry = Lookup::Due(context.now + BLOCK_TIME);
         let answer = if let Ok(Reply::Answer(_, answer)) = reply { Some(answer) } else { None };
         *lookup = match (std::mem::replace(lookup, Lookup::Pending), answer) {

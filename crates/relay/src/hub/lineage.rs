@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leasehold_client_core::{self as client, Event, Reply, Source};
-use leasehold_protocol::wire::ObserverStart;
+use leasehold_protocol::limits::ASSURED_MESSAGE_BYTES_PER_S;
+use leasehold_protocol::wire::{ObserverStart, RelayResponse, encode_value, get_update_cost};
 use leasehold_protocol::{
-    Answer, Continuation, DelegationInfo, DelegationNumber, Error, PrincipalId, Query, Time,
+    Answer, Continuation, DelegationInfo, Error, PrincipalId, Query, SlotIndex, Time,
     UpdatePosition,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,6 +17,7 @@ use super::endings::Endings;
 use super::freshness::Freshness;
 use super::mirror::Mirror;
 use super::outcome::{Outcome, encode_conflict};
+use super::spectator::{Progress, Spectator};
 use super::upstream::{Feed, Upstream};
 use super::{Context, Purpose};
 use crate::{
@@ -27,26 +29,8 @@ use crate::{
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 /// The copy outlasts its last spectator by this time, so that one which reconnects can continue.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-struct Spectator {
-    /// `None` until its first token has been accepted.
-    token: Option<Arc<ObserverToken>>,
-    /// The token of its `Observe` or its renewal, and when that arrived.
-    unchecked_token: Option<(Arc<ObserverToken>, Time)>,
-    is_subscribed: bool,
-    min_delegation: DelegationNumber,
-    progress: Progress,
-    is_reading: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Progress {
-    New,
-    At(UpdatePosition),
-    /// It has been told how this delegation ended.
-    After(DelegationNumber),
-    Attached,
-}
+/// A slot's assured messages may exceed their rate by this much of it, as on an executor.
+const MESSAGE_BURST: Duration = Duration::from_secs(2);
 
 /// The responses for one audience that have not been broadcast.
 #[derive(Default)]
@@ -69,6 +53,8 @@ pub(super) struct Lineage {
     waiting: FxHashSet<SpectatorId>,
     /// Indexed by `is_subscribed`.
     outputs: [Output; 2],
+    /// The time at which each slot's token bucket for assured messages is full again.
+    message_buckets: FxHashMap<SlotIndex, Time>,
     /// The last time at which it had a spectator, if only to refuse it.
     use_time: Time,
     /// The relay cannot serve it. Its spectators get this error, and it is removed.
@@ -89,6 +75,7 @@ impl Lineage {
             spectators: FxHashMap::default(),
             waiting: FxHashSet::default(),
             outputs: Default::default(),
+            message_buckets: FxHashMap::default(),
             use_time: context.now,
             failure: None,
         }
@@ -99,8 +86,10 @@ impl Lineage {
         id: SpectatorId,
         unchecked_token: (Arc<ObserverToken>, Time),
         ObserverStart { position, min_delegation, is_subscribed }: ObserverStart,
+        is_from_other_relay: bool,
     ) {
         self.use_time = unchecked_token.1;
+        let min_message_time = if is_from_other_relay { self.use_time } else { Time::ZERO };
         let (unchecked_token, progress) =
             (Some(unchecked_token), position.map_or(Progress::New, Progress::At));
         let spectator = Spectator {
@@ -109,6 +98,7 @@ impl Lineage {
             is_subscribed,
             min_delegation,
             progress,
+            min_message_time,
             is_reading: false,
         };
         self.spectators.insert(id, spectator);
@@ -189,6 +179,9 @@ impl Lineage {
             (Purpose::Ending(number), reply, Some(Upstream { token, .. }), _) => {
                 return self.endings.handle_reply(context, token, number, reply);
             }
+            (Purpose::Resumable, reply, ..) => {
+                return self.endings.handle_resumable_reply(context.now, reply);
+            }
             (Purpose::Conflict, Ok(reply), Some(Upstream { token, .. }), Some(outcome)) => {
                 outcome.handle_reply(context, token, reply)
             }
@@ -217,6 +210,23 @@ impl Lineage {
             Ok(encoding) => encoding,
             Err(error) => return self.fail(&error),
         };
+        if let Event::Message { writer: Some(slot), payload } = event
+            && !self.assure_message(context.now, *slot, payload)
+        {
+            self.flush_outputs(context, Time::MAX);
+            let payload = Bytes::from(encoding);
+            for (output, is_subscribed) in self.outputs.iter().zip([false, true]) {
+                let command = Command::BroadcastOptional(
+                    Audience { key: self.key, is_subscribed },
+                    payload.clone(),
+                );
+                output
+                    .shards
+                    .iter()
+                    .for_each(|&shard| context.commands[shard].push(command.clone()));
+            }
+            return;
+        }
         let is_commit = matches!(event, Event::Committed { .. });
         let due_time = if is_commit { context.now + COMMIT_DELAY } else { context.now };
         for output in &mut self.outputs[usize::from(matches!(event, Event::Update(_)))..] {
@@ -227,6 +237,17 @@ impl Lineage {
         if self.outputs[1].payload.len() > BROADCAST_TARGET_BYTES {
             self.flush_outputs(context, Time::MAX);
         }
+    }
+
+    /// Returns whether the message is within its slot's `ASSURED_MESSAGE_BYTES_PER_S`.
+    fn assure_message(&mut self, now: Time, slot: SlotIndex, payload: &[u8]) -> bool {
+        let full_time = self.message_buckets.entry(slot).or_default();
+        let is_assured = *full_time <= now + MESSAGE_BURST;
+        if is_assured {
+            let duration = Duration::from_secs(get_update_cost(payload).into());
+            *full_time = now.max(*full_time) + duration / ASSURED_MESSAGE_BYTES_PER_S;
+        }
+        is_assured
     }
 
     fn handle_close(&mut self, context: &mut Context, reason: &client::Error) {
@@ -257,8 +278,8 @@ impl Lineage {
         self.failure = Some(Error::Unavailable(message));
     }
 
-    pub fn handle_refused_renewal(&mut self) {
-        self.upstream.iter_mut().for_each(|upstream| upstream.is_token_refused = true);
+    pub fn complete_renewal(&mut self, is_refused: bool) {
+        self.upstream.iter_mut().for_each(|upstream| upstream.complete_renewal(is_refused));
     }
 
     /// Closes the spectators whose tokens have ended.
@@ -362,6 +383,8 @@ impl Lineage {
     fn catch_up(&mut self, context: &mut Context, id: SpectatorId) -> bool {
         let current_position = self.get_current_position();
         let spectator = self.spectators.get_mut(&id).expect("its token has just been checked");
+        let has_successor = self.key.is_delayed()
+            && current_position.is_some_and(|live| spectator.rewind_to_predecessor(live));
         let live_position =
             current_position.filter(|live| live.delegation >= spectator.min_delegation);
         if let Progress::At(position @ UpdatePosition { delegation, .. }) = spectator.progress
@@ -391,6 +414,19 @@ impl Lineage {
                 }
             }
             spectator.progress = Progress::After(delegation);
+            context.send_command(id, Command::Send(id, payload.into()));
+        }
+        // A successor may have ended too, and then nothing opens until a resume.
+        if let Progress::After(ended) = spectator.progress
+            && live_position.is_none()
+            && self.outcome.is_none()
+            && !self.key.is_delayed()
+            && let Some(info) = self.endings.find_resumable(context, self.key)
+            && info.assignment.number > ended
+        {
+            let (info, has_dropped_updates) = (Box::new(info.clone()), spectator.is_subscribed);
+            spectator.progress = Progress::After(info.assignment.number);
+            let payload = encode_value(&RelayResponse::Ended { info, has_dropped_updates });
             context.send_command(id, Command::Send(id, payload.into()));
         }
         let Spectator { progress, is_subscribed, .. } = *spectator;
@@ -423,9 +459,13 @@ impl Lineage {
             }
             _ => return false,
         };
+        let upstream = self.upstream.as_mut().expect("a live copy has an upstream");
+        if !upstream.poll_flush(context, spectator.min_message_time) {
+            return false;
+        }
         spectator.progress = Progress::Attached;
         self.flush_outputs(context, Time::MAX);
-        let mut start = self.mirror.encode_start();
+        let mut start = self.mirror.encode_start(!has_successor);
         if let Some(position) = position.filter(|_| is_subscribed) {
             self.mirror.append_missed_updates(position, &mut start);
         }

@@ -25,6 +25,8 @@ pub(super) struct Mirror {
     standby: Option<String>,
     /// The cached result of `encode_opening`.
     opening: Option<Bytes>,
+    /// The same for `encode_snapshot`.
+    snapshot: Option<Bytes>,
     /// The delegation whose last updates `state` is known to have.
     complete: Option<DelegationNumber>,
 }
@@ -55,6 +57,7 @@ impl Mirror {
             connection_state: ConnectionState::Connected,
             standby: None,
             opening: None,
+            snapshot: None,
             complete: None,
         }
     }
@@ -70,7 +73,9 @@ impl Mirror {
     /// Applies an event of the relay's handle, and returns the responses that report it. `next` is the
     /// handle's following event, if it has one yet.
     pub fn apply_event(&mut self, event: &Event, next: Option<&Event>) -> Result<Vec<u8>> {
-        self.opening = None;
+        if !matches!(event, Event::Message { .. }) {
+            (self.opening, self.snapshot) = (None, None);
+        }
         let response = match event {
             Event::Update(update) => return self.apply_update(update),
             Event::Message { writer, payload } => {
@@ -154,8 +159,8 @@ impl Mirror {
     }
 
     /// Returns what precedes the missed updates of a spectator that opens.
-    pub fn encode_start(&self) -> Vec<u8> {
-        [&self.started[..], &self.committed].concat()
+    pub fn encode_start(&self, names_delegation: bool) -> Vec<u8> {
+        [if names_delegation { &self.started[..] } else { &[] }, &self.committed].concat()
     }
 
     /// Returns what follows them.
@@ -169,9 +174,12 @@ impl Mirror {
         self.opening.clone().unwrap_or_default()
     }
 
-    pub fn encode_snapshot(&self) -> Bytes {
+    pub fn encode_snapshot(&mut self) -> Bytes {
         let state = self.state.as_ref().expect("only a live copy is read");
-        let (snapshot, is_committed) = (to_snapshot(state), state.is_committed);
-        encode_value(&RelayResponse::Snapshot { snapshot, is_committed }).into()
+        let encode = || {
+            let (snapshot, is_committed) = (to_snapshot(state), state.is_committed);
+            encode_value(&RelayResponse::Snapshot { snapshot, is_committed }).into()
+        };
+        self.snapshot.get_or_insert_with(encode).clone()
     }
 }

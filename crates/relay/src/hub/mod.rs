@@ -7,6 +7,7 @@ mod mirror;
 mod outcome;
 mod recording;
 mod rights;
+mod spectator;
 mod upstream;
 
 use std::time::Duration;
@@ -40,6 +41,7 @@ pub struct HubConfig {
 enum Purpose {
     Owner,
     Ending(DelegationNumber),
+    Resumable,
     Conflict,
     Recording,
 }
@@ -174,6 +176,8 @@ impl Hub {
         let lineage = key.and_then(|key| self.lineages.get_mut(&key));
         match (request, lineage) {
             (Request::Observe { token, start }, lineage) => {
+                // An interrupted spectator has had only this relay's messages.
+                let is_from_other_relay = lineage.is_none() && start.position.is_some();
                 if let Some(lineage) = lineage {
                     lineage.remove_spectator(id);
                     self.context.spectators.remove(&id);
@@ -185,7 +189,7 @@ impl Hub {
                 let (context, key) = (&mut self.context, token.key);
                 context.spectators.insert(id, key);
                 (self.lineages.entry(key).or_insert_with(|| Lineage::new(context, key)))
-                    .add_spectator(id, (token, now), start);
+                    .add_spectator(id, (token, now), start, is_from_other_relay);
                 self.changed.insert(key);
             }
             (Request::Read, Some(lineage)) => {
@@ -280,11 +284,12 @@ impl Hub {
             }
         }
         while let Some((handle, result)) = context.core.poll_call_result() {
-            if let (CallResult::TokenRenewed(Err(_)), Some(key)) =
+            if let (CallResult::TokenRenewed(result), Some(&key)) =
                 (result, context.handles.get(&handle))
-                && let Some(lineage) = self.lineages.get_mut(key)
+                && let Some(lineage) = self.lineages.get_mut(&key)
             {
-                lineage.handle_refused_renewal();
+                lineage.complete_renewal(result.is_err());
+                self.changed.insert(key);
             }
         }
     }

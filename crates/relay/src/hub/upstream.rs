@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leasehold_client_core::{Credential, HandleId, HandleOptions, RequestOptions, Source, Target};
-use leasehold_protocol::PrincipalId;
+use leasehold_protocol::{PrincipalId, Time};
 
 use super::Context;
 use super::recording::Follower;
@@ -22,7 +22,11 @@ pub(super) struct Upstream {
     pub feed: Feed,
     pub token: Arc<ObserverToken>,
     /// The executor has refused `token` as a renewal.
-    pub is_token_refused: bool,
+    is_token_refused: bool,
+    /// No message that the executor sent before this time can still arrive.
+    flush_time: Time,
+    /// The start of the round trip whose answer advances `flush_time`.
+    pending_flush_time: Option<Time>,
 }
 
 impl Upstream {
@@ -44,7 +48,29 @@ impl Upstream {
             context.handles.insert(handle, token.key);
             Feed::Live(handle)
         };
-        Self { feed, token, is_token_refused: false }
+        Self {
+            feed,
+            token,
+            is_token_refused: false,
+            flush_time: context.now,
+            pending_flush_time: None,
+        }
+    }
+
+    /// Returns whether every message from before `time` has arrived, and otherwise starts a round trip
+    /// on the channel, which must be open. A renewal is the cheapest request that has an answer.
+    pub fn poll_flush(&mut self, context: &mut Context, time: Time) -> bool {
+        let Feed::Live(handle) = self.feed else { return true };
+        if self.flush_time < time && self.pending_flush_time.is_none() {
+            let result = context.core.renew_token(context.now, handle, self.token.encoding.clone());
+            self.pending_flush_time = result.is_ok().then_some(context.now);
+        }
+        self.flush_time >= time
+    }
+
+    pub fn complete_renewal(&mut self, is_refused: bool) {
+        self.is_token_refused |= is_refused;
+        self.flush_time = self.pending_flush_time.take().unwrap_or(self.flush_time);
     }
 
     /// Takes the valid `token` if it lasts longer than the present one.

@@ -33,6 +33,8 @@ pub struct Backend {
     pub death_height: Option<Height>,
     /// Whether a message follows each update.
     pub sends_messages: bool,
+    /// The time of a message that no update accompanies.
+    pub message_time: Time,
 }
 
 /// A relay's connection to a ledger node or an executor.
@@ -90,7 +92,15 @@ impl Backend {
     pub fn new(now: Time, is_public: bool) -> Self {
         let (delegations, lease, death_height, sends_messages) =
             (Vec::new(), LeaseId(1), None, false);
-        let mut backend = Self { now, delegations, is_public, lease, death_height, sends_messages };
+        let mut backend = Self {
+            now,
+            delegations,
+            is_public,
+            lease,
+            death_height,
+            sends_messages,
+            message_time: Time::ZERO,
+        };
         backend.start_delegation(vec![now]);
         backend
     }
@@ -265,6 +275,14 @@ impl Backend {
                         payload,
                     }));
                 }
+            }
+            if self.message_time == self.now {
+                let (writer, payload) = (None, &b"draw?"[..]);
+                link.send_encoding(encode_value(&ExecutorResponse::Message {
+                    channel,
+                    writer,
+                    payload,
+                }));
             }
             let DelegationInfo { committed_sequence: sequence, committed_height: height, .. } =
                 delegation.info;

@@ -14,7 +14,7 @@ pub struct Checker {
     copy: Option<State>,
     /// The last event that concerns the state was `UpdatesDropped`.
     is_told_of_gap: bool,
-    ended: Option<DelegationNumber>,
+    pub ended: Option<DelegationNumber>,
     rolled_back: Option<DelegationNumber>,
     /// When the newest transaction that it has seen was applied.
     pub newest_time: Time,

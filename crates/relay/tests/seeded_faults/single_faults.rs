@@ -209,3 +209,46 @@ fn delayed_spectators_leave_a_relay_that_is_cut_from_the_archive() {
         world.assert_current_copies();
     });
 }
+
+#[test]
+fn spectator_gets_no_message_again_from_a_relay_that_is_behind() {
+    run_seeds(|world| {
+        let run_idle =
+            |world: &mut World, step_count| (0..step_count).for_each(|_| world.run_step(|_| {}));
+        world.add_reliable_spectator(LONG_VALIDITY_BLOCKS, 1..2);
+        run_idle(world, 40);
+        world.relays[1].executor_delayed_until = world.backend.now + Duration::from_millis(900);
+        world.run_step(|World { backend, .. }| backend.message_time = backend.now);
+        run_idle(world, 5);
+        world.relays[0] = Relay::new(world.backend.now, world.random.random());
+        world.relays[0].paused_until = Time::MAX;
+        run_idle(world, 60);
+        let counts = world.spectators.iter().map(|spectator| spectator.checker.message_count);
+        assert_eq!(Vec::from_iter(counts), [1; 5]);
+        world.run_for(Duration::from_secs(1));
+        world.assert_current_copies();
+    });
+}
+
+#[test]
+fn returning_spectator_learns_that_the_successor_has_ended() {
+    run_seeds(|world| {
+        let restart_time = world.backend.now + Duration::from_secs(3);
+        for relay in &mut world.relays {
+            *relay = Relay::new(world.backend.now, world.random.random());
+            relay.paused_until = restart_time;
+        }
+        world.backend.end_delegation(false, Continuation::Resumable);
+        world.backend.start_successor(false);
+        world.run_for(Duration::from_secs(1));
+        world.backend.end_delegation(world.random.random(), Continuation::Resumable);
+        world.run_for(Duration::from_secs(8));
+        let successor = world.backend.get_latest().info.assignment.number;
+        for Spectator { checker, .. } in &world.spectators {
+            assert_eq!((checker.ended, checker.gap_count), (Some(successor), 1));
+        }
+        world.backend.start_successor(false);
+        world.run_for(MAX_PAUSE);
+        world.assert_current_copies();
+    });
+}

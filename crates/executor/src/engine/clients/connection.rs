@@ -87,6 +87,8 @@ pub enum ClientClass {
 pub(in crate::engine) struct Connection {
     channels: ChannelTable<Channel>,
     pub class: ClientClass,
+    /// Equal for the connections of one client host.
+    pub host_id: u128,
     output: Vec<u8>,
     blocked: BlockedChannels,
     /// Those that have missed an update. They get no further state, and are about to be closed.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leasehold_protocol::limits::ASSURED_MESSAGE_BYTES_PER_S;
 use leasehold_protocol::{DelegationNumber, Error, Scope, SlotGeneration, SlotIndex, Time};
 use rustc_hash::FxHashMap;
 
@@ -13,8 +14,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const READ_BYTES_PER_S: u32 = 8 * 1024 * 1024;
 /// Each connect and disconnect costs a call of the program, and an event for every player.
 const CONNECTS_PER_S: u32 = 5;
-/// A holder's messages beyond this rate do not reach a client that cannot keep up with them.
-const ASSURED_MESSAGE_BYTES_PER_S: u32 = 4 * 1024;
 const MIN_PRUNE_LENGTH: usize = 1024;
 
 /// Whose limits a channel uses.

@@ -1,5 +1,6 @@
 //! Handles one `Open`: finds its delegation, checks its token, and claims its slot.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use leasehold_machine::SlotPosition;
@@ -9,6 +10,7 @@ use leasehold_protocol::wire::{
     SlotClaim, SlotGrant, append_value,
 };
 use leasehold_protocol::{Error, Height, LeaseId, SlotIndex, Time, check_limit};
+use rustc_hash::FxHashMap;
 
 use crate::engine::clients::authorization::{Authorization, RULE_KEY_BYTES};
 use crate::engine::clients::channel_output::Window;
@@ -222,7 +224,36 @@ impl Opening<'_> {
             let error = Error::Overloaded { reason, retry_after_ms: 1000 };
             self.channels.close_channel(self.delegations, address, CloseReason::Error(error));
         }
-        check_count(self)
+        let Err(refusal) = check_count(self) else { return Ok(()) };
+        let is_shared = !authorization.is_owner() && !authorization.is_player();
+        let excess = is_shared.then(|| self.find_excess_observer(index, authorization));
+        let address = excess.flatten().ok_or(refusal)?;
+        let reason = "the token has too many observers, and this host has the most".to_owned();
+        let error = Error::Overloaded { reason, retry_after_ms: 1000 };
+        self.channels.close_channel(self.delegations, address, CloseReason::Error(error));
+        Ok(())
+    }
+
+    /// A relay shares its token with its spectators, so one of those could take all of the token's
+    /// channels. Returns one of the host that has the most, or within this connection's own host, of the
+    /// connection that has the most, unless that would then have fewer than this one.
+    fn find_excess_observer(
+        &self,
+        index: DelegationIndex,
+        authorization: &Authorization,
+    ) -> Option<ChannelAddress> {
+        let connections = &self.channels.connections;
+        let own_host_id = connections[self.connection].host_id;
+        let mut addresses = self.delegations[index].channels.to_vec();
+        addresses.retain(|&address| {
+            let channel = connections.get_channel(address);
+            channel.slot.is_none() && channel.authorization.has_same_holder(authorization)
+        });
+        let get_host_id = |address: &ChannelAddress| connections[address.connection].host_id;
+        find_excess_channel(&addresses, get_host_id, own_host_id).or_else(|| {
+            addresses.retain(|address| get_host_id(address) == own_host_id);
+            find_excess_channel(&addresses, |address| address.connection, self.connection)
+        })
     }
 
     fn bind_channel(
@@ -373,4 +404,20 @@ impl Opening<'_> {
         }
         Ok((position, grant))
     }
+}
+
+/// Returns the last address of the largest group, if that has at least two more than `own_group`.
+fn find_excess_channel<G: Eq + Hash>(
+    addresses: &[ChannelAddress],
+    get_group: impl Fn(&ChannelAddress) -> G,
+    own_group: G,
+) -> Option<ChannelAddress> {
+    let mut groups = FxHashMap::<G, (usize, usize)>::default();
+    for (position, address) in addresses.iter().enumerate() {
+        let (count, last_position) = groups.entry(get_group(address)).or_default();
+        (*count, *last_position) = (*count + 1, position);
+    }
+    let own_count = groups.get(&own_group).map_or(0, |&(count, _)| count);
+    let (count, position) = groups.into_values().max()?;
+    (count >= own_count + 2).then(|| addresses[position])
 }
