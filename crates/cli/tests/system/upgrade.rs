@@ -122,7 +122,10 @@ impl Operator<'_> {
         let error = log.lines().rfind(|line| line.starts_with("error: ")).context(log.clone())?;
         let versions = [
             format!("active version is {}", self.old_version + 1),
-            format!("{}: install a release", self.old_version),
+            format!(
+                "program supports {}",
+                VersionRange { max: self.old_version, ..VersionRange::SUPPORTED }
+            ),
         ];
         ensure!(versions.iter().all(|text| error.contains(text)), "{node}: {error}");
         ensure!(output.status.code() == Some(1), "{node}: {}", output.status);

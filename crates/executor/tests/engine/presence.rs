@@ -390,12 +390,12 @@ fn admits_a_reset_slots_player_only_once_no_revert_can_undo_the_disconnect() {
         let mut lobby = start_players(|request| request);
         lobby.cluster.executors[0].credit = 0;
         if is_released {
-            lobby.send_requests(1, &[ExecutorRequest::Release { channel: 0 }]);
+            lobby.send_requests(0, &[ExecutorRequest::Release { channel: 0 }]);
         }
         let delegation = lobby.assignment.number;
-        lobby.cluster.submit(Body::ResetSlot { delegation, slot: 2, generation: 0 });
+        lobby.cluster.submit(Body::ResetSlot { delegation, slot: 1, generation: 0 });
         let scope = Scope { slot_generation: 1, ..create_sender_options().to_scope().unwrap() };
-        let mut open = create_player_open(lobby.assignment, 2, scope);
+        let mut open = create_player_open(lobby.assignment, 1, scope);
         open.writer = open.writer.map(|claim| SlotClaim { holder_id: 0x1_0000_0001, ..claim });
         let fence = FenceCondition { needs_vacancy: false, holder_tag: (!is_released).into() };
         let player = lobby.open_with_fence(open, fence);
@@ -409,6 +409,6 @@ fn admits_a_reset_slots_player_only_once_no_revert_can_undo_the_disconnect() {
             }
         }
         assert!(is_open(&lobby), "is_released {is_released}");
-        assert_eq!(lobby.read_committed_view(), FIRST, "is_released {is_released}");
+        assert_eq!(lobby.read_committed_view(), SECOND, "is_released {is_released}");
     }
 }
