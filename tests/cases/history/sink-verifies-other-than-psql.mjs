@@ -24,9 +24,9 @@ await runCase({ timeoutMs: 200_000 }, async () => {
     done
     openssl req -new -nodes -out server.csr -keyout server.key -subj /CN=localhost
     sign="openssl x509 -req -in server.csr -CA root.crt -CAkey root.key -CAcreateserial"
-    $sign -days 9 -out plain.crt; $sign -days 9 -extfile extensions -out extended.crt; $sign -days -1 -out expired.crt
+    $sign -days 9 -out plain.crt; $sign -days 9 -extfile extensions -out extended.crt; $sign -days 0 -out expired.crt
     openssl req -new -x509 -days 9 -key server.key -out self.crt -subj /CN=localhost
-    chown 65534 server.key; chmod 600 server.key`);
+    chown 65534 server.key; chmod 600 server.key; sleep 2`);
   const verifyWith = (name) => `sslmode=verify-full&sslrootcert=${directory}/${name}.crt`;
   const listVariants = (root) => [
     { query: verifyWith("other") },
