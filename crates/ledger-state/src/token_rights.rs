@@ -2,6 +2,7 @@
 
 use leasehold_protocol::{Error, Token};
 
+use crate::records::RecordReader;
 use crate::{State, Viewer};
 
 impl State {
@@ -36,5 +37,33 @@ impl State {
                 earlier.get_height()
             ))),
         }
+    }
+
+    /// Fails if `earlier` would show `token` a private value of its slot's previous player. Until the
+    /// new one has opened the slot, that is any value which this state no longer has.
+    pub fn check_previous_player(
+        &self,
+        earlier: &State,
+        token: Option<&Token>,
+    ) -> Result<(), Error> {
+        let viewer = earlier.find_viewer(token.filter(|token| token.access.find_reset().is_some()));
+        let Viewer::Holder { origin, readable: Some(readable), .. } = viewer else { return Ok(()) };
+        let row = earlier.find_delegation(earlier.find_latest_number(origin));
+        let Some(row) = row.filter(|row| viewer.has_unopened_slot(row)) else { return Ok(()) };
+        let mut reader = RecordReader::new(self);
+        let is_replaced = |(key, value, _): (&str, Option<&[u8]>, _)| {
+            value.is_some()
+                && readable.contains(key)
+                && row.get_privacy().is_private(key)
+                && reader.read_record(key).get_value() != value
+        };
+        if earlier.is_restricted(row, viewer) && row.iterate_records().any(is_replaced) {
+            return Err(Error::Unauthorized(format!(
+                "at height {}, the token's holder had not opened its slot since the reset: read the \
+                 records again",
+                earlier.get_height()
+            )));
+        }
+        Ok(())
     }
 }

@@ -142,6 +142,7 @@ fn select_state<'a>(
     let token = tokens.verify_token(token, &view.state)?;
     if read.exact_height.is_some() {
         view.state.check_unchanged_rights(&state, token.as_deref())?;
+        view.state.check_previous_player(&state, token.as_deref())?;
     }
     Ok((state, token))
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use leasehold_ledger_state::{State, Viewer};
+use leasehold_ledger_state::{BlockEffects, State, Viewer};
 use leasehold_protocol::{Access, Error, Token};
 
 /// The encodings in a connection's cache, which is cleared beyond this size.
@@ -39,15 +39,17 @@ impl Tokens {
         Self::check_expiry(token.as_deref(), state).map(|()| token)
     }
 
-    /// Returns the viewer for which a watch or a listing continues from `earlier`. Either can
+    /// Returns the viewer for which a watch continues with the block of `effects`. A watch can
     /// outlast its token's rights. `state` is the latest.
     pub fn find_continued_viewer<'a>(
         token: Option<&'a Token>,
-        earlier: &State,
+        effects: &BlockEffects,
         state: &'a State,
     ) -> Result<Viewer<'a>, Error> {
         Self::check_expiry(token, state)?;
-        state.check_unchanged_rights(earlier, token)?;
+        let [parent, block_state] = effects.get_states();
+        state.check_unchanged_rights(parent, token)?;
+        state.check_previous_player(block_state, token)?;
         Ok(state.find_viewer(token))
     }
 

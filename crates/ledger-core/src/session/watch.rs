@@ -35,7 +35,8 @@ impl Watch {
         effects: &BlockEffects,
     ) -> Result<(Bytes, bool), Error> {
         let [parent, state] = effects.get_states();
-        let mut viewer = Tokens::find_continued_viewer(self.token.as_deref(), parent, &view.state)?;
+        let mut viewer =
+            Tokens::find_continued_viewer(self.token.as_deref(), effects, &view.state)?;
         if !parent.has_private_records() && !state.has_private_records() {
             viewer = Viewer::Anonymous;
         }

@@ -69,12 +69,17 @@ impl Viewer<'_> {
         }
     }
 
+    /// Whether this viewer's slot was another player's, and it has not opened that as of `row`.
+    pub(crate) fn has_unopened_slot(self, row: &Delegation) -> bool {
+        let Self::Holder { reset: Some((slot, generation)), .. } = self else { return false };
+        row.terms.slot_generations.get_generation(slot) < generation
+            || row.unopened_slots.unbounded_shr(slot.into()) & 1 == 1
+    }
+
     /// Whether `row` was succeeded before this viewer took its slot from another player.
     fn follows_delegation(self, row: &Delegation) -> bool {
-        let Self::Holder { reset: Some((slot, generation)), .. } = self else { return false };
         row.end.as_ref().is_some_and(|end| end.continuation.get_successor().is_some())
-            && (row.terms.slot_generations.get_generation(slot) < generation
-                || row.unopened_slots.unbounded_shr(slot.into()) & 1 == 1)
+            && self.has_unopened_slot(row)
     }
 }
 

@@ -105,11 +105,8 @@ impl BlockEffects {
         let base = parent.find_delegation(info.assignment.number)?;
         let keys = base.lineage.table.get_keys().clone();
         let values = (0..keys.len()).map(|index| base.contents.get_value(index as _)).collect();
-        parent.shows_all_records(base, viewer).then(|| WatchSnapshot {
-            info: info.clone(),
-            keys,
-            values,
-        })
+        let is_shown = !viewer.has_unopened_slot(base) && parent.shows_all_records(base, viewer);
+        is_shown.then(|| WatchSnapshot { info: info.clone(), keys, values })
     }
 }
 

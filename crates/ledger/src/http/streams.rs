@@ -137,8 +137,8 @@ async fn serve_watch(caller: Caller, filter: WatchFilter, after: Option<u64>) ->
         let block = server.node.wait_for_block(height).await?;
         let encode_event = || {
             let (mut event, view) = (Vec::new(), server.node.get_view());
-            let [parent, _] = block.effects.get_states();
-            let viewer = Tokens::find_continued_viewer(token.as_deref(), parent, &view.state)?;
+            let viewer =
+                Tokens::find_continued_viewer(token.as_deref(), &block.effects, &view.state)?;
             let _pin = view.watch_backlog.pin_block(height);
             let changes = block.effects.to_watch_block(&filter, viewer);
             append_event(&mut event, "block", Some(height.0), &WatchEvent::from(&changes));
