@@ -14,4 +14,4 @@ The review of bugs 383, 386, 399 and 440 named these. The checks are `archive/te
 | The stored tables of tasks, outcomes, names and summaries | They are in the record store, so bug 440's fix covers them. |
 | Scans over deletions in `ViewScan` and `claim_prefixes` | Bounded by that fix, at 256 MiB and half the live data, but not counted. |
 | An archive's index loses all journals | It returns to its last table, and the change log repeats the rest. |
-| An archive's index loses only an older, sealed journal | **Not detected.** That file has the few batches between a memtable's seal and the journal's rotation, until the next flush. The index would lack them. fjall deletes such files on its own, so a list of them would report false losses. |
+| An archive's index loses only an older, sealed journal | Fixed. That file has the few batches between a memtable's seal and the journal's rotation, so the index silently lacked them. An open now requires that the heights in the journal continue those in the tables: `an_index_that_lacks_its_older_journal_is_corrupt`. |

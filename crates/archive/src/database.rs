@@ -8,10 +8,10 @@ use std::{io, thread};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use fjall::config::PartitioningPolicy;
-use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{AbstractTree, Keyspace, KeyspaceCreateOptions, PersistMode, UserValue};
 use leasehold_store::{
-    GarbageMonitor, MAX_RUNS_DURING_MAJOR_COMPACTION, convert_write_error, list_runs,
-    recover_database, run_compaction_step, run_major_compaction,
+    GarbageMonitor, MAX_RUNS_DURING_MAJOR_COMPACTION, convert_read_error, convert_write_error,
+    find_entry, list_runs, recover_database, run_compaction_step, run_major_compaction,
 };
 
 const MAX_OPEN_TABLES: usize = 200;
@@ -126,6 +126,28 @@ impl Database {
         Ok(database)
     }
 
+    /// Precedes any write. `last_key` is the greatest key, which each batch writes. Returns its value in
+    /// the tables, and that of the first later batch. A lost journal leaves a gap between the two.
+    pub fn find_values_at_journal_start(
+        &self,
+        last_key: &[u8],
+    ) -> io::Result<Option<[UserValue; 2]>> {
+        while self.keyspace.sealed_memtable_count() > 0 {
+            self.wait_for_worker()?;
+        }
+        let runs = list_runs(&self.keyspace);
+        let stored = find_entry(&runs, last_key).map_err(convert_read_error)?;
+        let first = self.keyspace.tree.active_memtable().iter().next_back();
+        Ok(stored.zip(first).map(|((_, stored), first)| [stored.value, first.value]))
+    }
+
+    /// Fails once the worker has.
+    fn wait_for_worker(&self) -> io::Result<()> {
+        self.database.persist(PersistMode::Buffer).map_err(convert_write_error)?;
+        thread::sleep(Duration::from_millis(10));
+        Ok(())
+    }
+
     pub fn take_snapshot(&self) -> fjall::Snapshot {
         self.database.snapshot()
     }
@@ -168,9 +190,7 @@ impl Database {
             {
                 return Ok(());
             }
-            // This fails once the worker has.
-            self.database.persist(PersistMode::Buffer).map_err(convert_write_error)?;
-            thread::sleep(Duration::from_millis(10));
+            self.wait_for_worker()?;
         }
     }
 

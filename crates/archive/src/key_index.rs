@@ -127,6 +127,13 @@ fn encode_bounds(bounds: Bounds) -> Vec<u8> {
     encode_value(&(FORMAT_VERSION, bounds))
 }
 
+fn decode_bounds(encoding: &[u8]) -> io::Result<Bounds> {
+    let (&version, bounds) = encoding
+        .split_first()
+        .ok_or_else(|| create_corruption_error("the index lacks its heights"))?;
+    check_format_version(version, FORMAT_VERSION).and_then(|()| decode_stored(bounds))
+}
+
 impl KeyIndex {
     /// `write_records` passes the settled view at `height` to its argument, in key order.
     pub fn create(
@@ -155,10 +162,19 @@ impl KeyIndex {
     pub fn open(directory: &Path) -> io::Result<(Self, Bounds)> {
         let database = Database::open(directory, LAYOUT)?;
         let value = database.keyspace.get(BOUNDS_KEY).map_err(convert_read_error)?;
-        let (&version, bounds) = (value.as_deref().and_then(<[u8]>::split_first))
-            .ok_or_else(|| create_corruption_error("the index lacks its heights"))?;
-        check_format_version(version, FORMAT_VERSION)?;
-        Ok((Self(database), decode_stored(bounds)?))
+        let bounds = decode_bounds(value.as_deref().unwrap_or_default())?;
+        if let Some([stored, first]) = database.find_values_at_journal_start(BOUNDS_KEY)? {
+            // Each batch advances one of the two heights by at most 1.
+            let (stored, first) = (decode_bounds(&stored)?, decode_bounds(&first)?);
+            let step_count = first.last_height.count_since(stored.last_height)
+                + first.oldest_height.count_since(stored.oldest_height);
+            if step_count > 1 {
+                let message =
+                    format!("the index has lost a journal after height {}", stored.last_height);
+                return Err(create_corruption_error(message));
+            }
+        }
+        Ok((Self(database), bounds))
     }
 
     /// `bounds` are those after the insertion.

@@ -266,7 +266,27 @@ fn frees_the_expired_records_of_a_large_view() {
         add_block(vec![create_change("z".to_owned(), Some(1 << 20))]);
         std::thread::sleep(Duration::from_millis(30));
     }
+    drop(history);
+    let history = History::open(directory.path(), CHAIN_ID, 8 << 20).unwrap();
     assert_eq!(history.list_keys("a/").unwrap(), Vec::from_iter(keys.take(10)));
+}
+
+#[test]
+fn an_index_that_lacks_its_older_journal_is_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut model = Model::create(directory.path(), 6);
+    let open_history = || History::open(directory.path(), CHAIN_ID, u64::MAX);
+    let path = directory.path().join("index/0.jnl");
+    let [older_bytes, _] = [(); 2].map(|()| {
+        store_block(&open_history().unwrap(), model.add_block());
+        // An open cuts the journal after its last batch.
+        drop(open_history().unwrap());
+        fs::metadata(&path).unwrap().len() as usize
+    });
+    fs::write(&path, &fs::read(&path).unwrap()[older_bytes..]).unwrap();
+    let error = open_history().err().unwrap();
+    assert!(error.to_string().contains("has lost a journal"), "{error}");
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData);
 }
 
 #[test]

@@ -31,6 +31,7 @@ use self::database::{Compactor, Database};
 pub use self::directory::{StoreDirectory, count_directory_bytes};
 use self::errors::{add_directory, create_corruption_error};
 pub use self::errors::{convert_read_error, convert_write_error};
+pub use self::garbage::find_entry;
 use self::pinned_tables::PinnedTables;
 pub use self::recovery::recover_database;
 
