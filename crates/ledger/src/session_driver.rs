@@ -13,12 +13,12 @@ use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Consistency, Error, Query, Time};
+use leasehold_protocol::{Answer, Consistency, Error, Height, Query, Time};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::NodeHandle;
 use crate::answer_budget::UNRESERVED_ANSWER_BYTES;
-use crate::archive::HistoryQueries;
+use crate::archive::{HistoryQueries, START_HEIGHT_CONSISTENCY};
 use crate::forwarded_listings::{ForwardedListings, PageRequest};
 
 pub(crate) struct SessionDriver {
@@ -70,6 +70,20 @@ impl SessionDriver {
     pub fn handle_request(&mut self, request: LedgerRequest, byte_count: usize) {
         let token_bytes = self.next_token.as_ref().map_or(0, Bytes::len);
         self.record_listing(&request, byte_count);
+        // A voter answers this too, and so does a node that is recovering.
+        if let LedgerRequest::Query {
+            id,
+            consistency: START_HEIGHT_CONSISTENCY,
+            query: Query::History(_),
+        } = request
+        {
+            let answer = Answer::History(self.node.0.start_heights.create_page());
+            return self.session.handle_response(LedgerResponse::Answer {
+                id,
+                height: Height::ZERO,
+                answer,
+            });
+        }
         let view = self.view.get_or_insert_with(|| self.views.borrow_and_update().clone());
         if let LedgerRequest::Query {
             id,

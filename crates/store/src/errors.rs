@@ -45,7 +45,14 @@ pub fn convert_read_error(error: impl Into<fjall::Error>) -> io::Error {
 pub fn convert_write_error(error: impl Into<fjall::Error>) -> io::Error {
     match error.into() {
         fjall::Error::Io(error) | fjall::Error::Storage(LsmError::Io(error)) => {
-            io::Error::other(format!("cannot write the database: {error}"))
+            // Callers take these for corruption or for an absent store.
+            let kind = match error.kind() {
+                ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound => {
+                    ErrorKind::Other
+                }
+                kind => kind,
+            };
+            io::Error::new(kind, format!("cannot write the database: {error}"))
         }
         error => io::Error::other(format!("cannot write the database: {error}")),
     }

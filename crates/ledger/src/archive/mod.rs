@@ -29,8 +29,7 @@ pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_
 pub(crate) use self::queries::HistoryQueries;
 use self::readers::Readers;
 use self::recordings::RecordingsHandle;
-use self::start_heights::START_HEIGHT_CONSISTENCY;
-pub(crate) use self::start_heights::StartHeights;
+pub(crate) use self::start_heights::{START_HEIGHT_CONSISTENCY, StartHeights};
 use crate::NodeHandle;
 
 const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);

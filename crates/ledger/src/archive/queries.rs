@@ -50,9 +50,6 @@ impl HistoryQueries {
         let answer = async move {
             let _reservation = reservation;
             match query {
-                Query::History(_) if consistency == super::START_HEIGHT_CONSISTENCY => {
-                    Ok((Height::ZERO, Answer::History(node.0.start_heights.create_page())))
-                }
                 Query::History(query) => {
                     node.prepare_history_query(consistency, &query, true).await?;
                     let _reader = reader.lock().await;

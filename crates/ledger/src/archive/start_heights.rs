@@ -17,7 +17,7 @@ use super::peers::{ArchiveClient, create_clients, create_voter_clients};
 
 /// A history query with this consistency asks for the start height. Release 0.2.0 refuses it as
 /// invalid, so the request needs no new `WIRE_VERSION`.
-pub(super) const START_HEIGHT_CONSISTENCY: Consistency = Consistency::AtHeight(Height::MAX);
+pub(crate) const START_HEIGHT_CONSISTENCY: Consistency = Consistency::AtHeight(Height::MAX);
 const FILE_NAME: &str = "history-start";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A voter polls a new archive only after its own restart, which may wait for that archive.
