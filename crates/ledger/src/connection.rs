@@ -5,12 +5,11 @@
 
 use std::mem;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
-use leasehold_metrics::{watch_permits, watch_resource};
+use leasehold_metrics::watch_resource;
 use leasehold_net::{FRAME_TIMEOUT, FrameBudget, FrameReader, HANDSHAKE_TIMEOUT, Listener, Stream};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_REQUEST_FRAME_BYTES};
@@ -21,12 +20,13 @@ use tokio::time::timeout;
 
 use crate::NodeHandle;
 use crate::answer_budget::AnswerBudget;
-use crate::fair_permits::assign_client_host;
+use crate::fair_permits::{assign_client_host, get_client_host};
 use crate::operations::{OperationRequest, run_operation};
 use crate::runtimes::{move_task, spawn_movable};
 use crate::session_driver::SessionDriver;
 use crate::store_reads::run_turn;
 use crate::transport::{Closed, Transport, WRITE_TIMEOUT};
+use crate::unsent_budget::UnsentBudget;
 
 const TURN_DURATION: Duration = Duration::from_millis(1);
 const TURN_OUTPUT_BYTES: usize = 64 * 1024;
@@ -35,8 +35,6 @@ const INITIAL_OUTPUT_BYTES: usize = 8 * 1024;
 /// Only one large request or response makes a turn this long.
 const EXPENSIVE_TURN_DURATION: Duration = Duration::from_millis(10);
 const MAX_INCOMPLETE_FRAME_BYTES: usize = 128 * 1024 * 1024;
-/// Holds several answers of the maximum size.
-const MAX_UNSENT_BYTES: usize = 512 * 1024 * 1024;
 /// While a payload is arriving, its client is told so at most this often. Its probes wait behind
 /// the payload, so it could not otherwise tell a slow link from a dead node.
 const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,10 +43,10 @@ const UPLOAD_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct AnonymousLimits {
     pub answers: AnswerBudget,
     incomplete_frames: FrameBudget,
-    /// One permit per byte of the payloads that are larger than two turns' output.
-    unsent_bytes: Arc<Semaphore>,
+    /// Counts the payloads that are larger than two turns' output.
+    unsent_bytes: UnsentBudget,
     /// The same for connections that watch, so that they cannot make a large read fail.
-    unsent_watch_bytes: Arc<Semaphore>,
+    unsent_watch_bytes: UnsentBudget,
     /// A connection whose last turn was expensive needs a permit for its next one, which keeps
     /// threads free for small requests.
     expensive_turns: Semaphore,
@@ -66,8 +64,8 @@ impl AnonymousLimits {
         Self {
             answers: AnswerBudget::new(),
             incomplete_frames,
-            unsent_bytes: watch_permits("unsent_answer_bytes", MAX_UNSENT_BYTES),
-            unsent_watch_bytes: watch_permits("unsent_watch_bytes", MAX_UNSENT_BYTES),
+            unsent_bytes: UnsentBudget::new("unsent_answer_bytes"),
+            unsent_watch_bytes: UnsentBudget::new("unsent_watch_bytes"),
             store_turns: Semaphore::new(2 * thread_count),
             expensive_turns: Semaphore::new((thread_count / 2).max(1)),
         }
@@ -278,16 +276,16 @@ impl<T: Transport> Connection<T> {
         }
         let payload = Bytes::from(mem::take(&mut self.output));
         let is_charged = payload.len() > 2 * TURN_OUTPUT_BYTES && !self.session.is_executor();
-        let charged_bytes = if is_charged { payload.len().min(MAX_UNSENT_BYTES) } else { 0 };
         let limits = &node.0.limits;
         let budget =
             if self.is_watcher { &limits.unsent_watch_bytes } else { &limits.unsent_bytes };
-        let Ok(_permit) = budget.try_acquire_many(charged_bytes as u32) else {
+        let charge = is_charged.then(|| budget.try_charge_bytes(get_client_host(), payload.len()));
+        if matches!(charge, Some(None)) {
             return Err(Closed(Some(Error::Overloaded {
                 reason: "too many large responses are being sent".to_owned(),
                 retry_after_ms: BLOCK_TIME.as_millis() as u32,
             })));
-        };
+        }
         let start_time = read_clock();
         self.transport.write_payload(payload).await.inspect_err(|_| {
             if read_clock() - start_time >= WRITE_TIMEOUT {

@@ -29,17 +29,38 @@ pub(crate) fn set_client_host(host: IpAddr) {
     _ = CLIENT_HOST.try_with(|current| current.set(Some(host)));
 }
 
-type HostQueue = tokio::sync::Mutex<()>;
+/// Has a value for each host for as long as a request refers to it.
+pub(crate) struct HostTable<T>(Mutex<HashMap<Option<IpAddr>, Weak<T>>>);
+
+impl<T> Default for HostTable<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> HostTable<T> {
+    pub fn get_or_insert_with(&self, host: Option<IpAddr>, create: impl FnOnce() -> T) -> Arc<T> {
+        let mut values = self.0.lock().expect("no holder panics");
+        values.get(&host).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if values.len() == values.capacity() {
+                values.retain(|_, value| value.strong_count() > 0);
+            }
+            let value = Arc::new(create());
+            values.insert(host, Arc::downgrade(&value));
+            value
+        })
+    }
+}
 
 pub(crate) struct FairPermits {
     permits: Arc<Semaphore>,
     /// Only the holder of a host's lock waits for `permits`. Both queues are first-in, first-out.
-    host_queues: Mutex<HashMap<Option<IpAddr>, Weak<HostQueue>>>,
+    host_queues: HostTable<tokio::sync::Mutex<()>>,
 }
 
 impl FairPermits {
     pub fn new(permit_count: usize) -> Self {
-        Self { permits: Arc::new(Semaphore::new(permit_count)), host_queues: Mutex::default() }
+        Self { permits: Arc::new(Semaphore::new(permit_count)), host_queues: HostTable::default() }
     }
 
     /// Fails while another request waits.
@@ -52,21 +73,9 @@ impl FairPermits {
         if let Some(permit) = self.try_acquire_permits(count) {
             return permit;
         }
-        let queue = self.find_queue(host);
+        let queue = self.host_queues.get_or_insert_with(host, Default::default);
         let _guard = queue.lock().await;
         self.permits.clone().acquire_many_owned(count).await.expect("nothing closes the semaphore")
-    }
-
-    fn find_queue(&self, host: Option<IpAddr>) -> Arc<HostQueue> {
-        let mut queues = self.host_queues.lock().expect("no holder panics");
-        queues.get(&host).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if queues.len() == queues.capacity() {
-                queues.retain(|_, queue| queue.strong_count() > 0);
-            }
-            let queue = Arc::default();
-            queues.insert(host, Arc::downgrade(&queue));
-            queue
-        })
     }
 }
 

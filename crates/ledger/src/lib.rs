@@ -39,6 +39,7 @@ mod start_permit;
 mod store_reads;
 mod stores;
 mod transport;
+mod unsent_budget;
 mod validator;
 
 use handle::{NodeHandle, SubmitError};

@@ -23,7 +23,6 @@ use leasehold_protocol::limits::count_blocks;
 use leasehold_protocol::{ArchiveStatus, ChainId, Error, create_no_archive_error};
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_log};
 pub(crate) use self::queries::HistoryQueries;
@@ -31,20 +30,20 @@ use self::readers::Readers;
 use self::recordings::RecordingsHandle;
 pub(crate) use self::start_heights::{START_HEIGHT_CONSISTENCY, StartHeights};
 use crate::NodeHandle;
+use crate::unsent_budget::UnsentBudget;
 
 const DEFAULT_HISTORY_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 const DEFAULT_MAX_HISTORY_BYTES: u64 = 1 << 40;
 const DEFAULT_BLOCK_RETENTION: Duration = Duration::from_secs(6 * 3600);
 const DEFAULT_MAX_BLOCK_BYTES: u64 = 256 << 30;
-/// Of the pages that have been read for connections whose clients do not read.
-const MAX_UNSENT_BYTES: usize = 512 << 20;
 
 pub(crate) struct ArchiveHandle {
     pub archive: Arc<Archive>,
     inputs: Sender<Input>,
     recordings: RecordingsHandle,
     readers: Arc<Readers>,
-    unsent_bytes: Arc<Semaphore>,
+    /// Of the pages that have been read for connections whose clients do not read.
+    unsent_bytes: Arc<UnsentBudget>,
 }
 
 pub(crate) fn open_archive(config: &LedgerConfig, chain_id: ChainId) -> anyhow::Result<Archive> {
@@ -85,8 +84,7 @@ impl ArchiveHandle {
         })?;
         let reader_count = (thread::available_parallelism()?.get() / 2).clamp(2, 16);
         let readers = Arc::new(Readers::new(reader_count));
-        let unsent_bytes =
-            leasehold_metrics::watch_permits("unsent_history_bytes", MAX_UNSENT_BYTES);
+        let unsent_bytes = Arc::new(UnsentBudget::new("unsent_history_bytes"));
         Ok(Some(Self { archive, inputs, recordings, readers, unsent_bytes }))
     }
 

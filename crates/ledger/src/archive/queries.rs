@@ -183,9 +183,10 @@ impl NodeHandle {
             let permit = readers.acquire_thread(kind, host).await?;
             let read = move || (read(), permit).0;
             let (page, byte_count) = spawn_blocking(read).await.unwrap_or_else(report_shutdown)?;
-            let charged_bytes = if byte_count > SMALL_PAGE_BYTES { byte_count as u32 } else { 0 };
-            let charge = (unsent_bytes.try_acquire_many_owned(charged_bytes))
-                .map_err(|_| report_overload("too many pages of history are unsent".to_owned()))?;
+            let charged_bytes = if byte_count > SMALL_PAGE_BYTES { byte_count } else { 0 };
+            let charge = (unsent_bytes.try_charge_bytes(host, charged_bytes)).ok_or_else(|| {
+                report_overload("too many pages of history are unsent".to_owned())
+            })?;
             Ok((page, charge))
         });
         let result = task.join_next().await.expect("the set has a task");

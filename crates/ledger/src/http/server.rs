@@ -20,11 +20,11 @@ use super::error::{ApiError, ApiResult};
 use super::metrics::Metrics;
 use super::watch_events::WatchEvents;
 use crate::NodeHandle;
+use crate::fair_permits::get_client_host;
+use crate::unsent_budget::{UnsentBudget, UnsentCharge};
 
-/// A larger response or event counts against `MAX_UNSENT_BYTES` until it is sent.
+/// A larger response or event counts against an `UnsentBudget` until it is sent.
 const SMALL_OUTPUT_BYTES: usize = 64 * 1024;
-/// Holds several reads of the maximum size, which take 86 MiB as JSON.
-const MAX_UNSENT_BYTES: usize = 512 * 1024 * 1024;
 /// Event streams and WebSockets together. The rest of the connections stay free for requests.
 const STREAM_SHARE_PERCENT: usize = 75;
 /// A read waits for a `min_height` that is at most this far above the node's height.
@@ -43,9 +43,9 @@ pub(super) struct Server {
     pub activity: Mutex<Activity>,
     pub metrics: Metrics,
     pub watch_events: WatchEvents,
-    unsent_bytes: Arc<Semaphore>,
+    unsent_bytes: UnsentBudget,
     /// Separate, so that streams which are not read cannot make a large read fail.
-    unsent_event_bytes: Arc<Semaphore>,
+    unsent_event_bytes: UnsentBudget,
     streams: Arc<Semaphore>,
     large_reads: Semaphore,
 }
@@ -58,10 +58,10 @@ pub(super) struct ReadParameters {
     pub min_height: Option<u64>,
 }
 
-/// Owns the memory of a response together with its share of `MAX_UNSENT_BYTES`.
+/// Owns the memory of a response together with its share of an `UnsentBudget`.
 struct ChargedOutput {
     bytes: Vec<u8>,
-    _permit: Option<OwnedSemaphorePermit>,
+    _permit: Option<UnsentCharge>,
 }
 
 impl AsRef<[u8]> for ChargedOutput {
@@ -96,9 +96,9 @@ impl Server {
         Ok(Arc::new(Self {
             activity: Mutex::default(),
             metrics: Metrics::register(&node),
-            unsent_bytes: watch_permits("unsent_http_bytes", MAX_UNSENT_BYTES),
+            unsent_bytes: UnsentBudget::new("unsent_http_bytes"),
             watch_events: WatchEvents::default(),
-            unsent_event_bytes: watch_permits("unsent_event_bytes", MAX_UNSENT_BYTES),
+            unsent_event_bytes: UnsentBudget::new("unsent_event_bytes"),
             streams: watch_permits("http_streams", max_streams),
             large_reads: Semaphore::new(MAX_LARGE_READS),
             node,
@@ -178,19 +178,18 @@ impl Server {
     }
 }
 
-fn charge_output(budget: &Arc<Semaphore>, bytes: Vec<u8>) -> Result<Bytes, Error> {
+fn charge_output(budget: &UnsentBudget, bytes: Vec<u8>) -> Result<Bytes, Error> {
     let _permit = reserve_output(budget, bytes.len())?;
     Ok(Bytes::from_owner(ChargedOutput { bytes, _permit }))
 }
 
-fn reserve_output(
-    budget: &Arc<Semaphore>,
-    byte_count: usize,
-) -> Result<Option<OwnedSemaphorePermit>, Error> {
+fn reserve_output(budget: &UnsentBudget, byte_count: usize) -> Result<Option<UnsentCharge>, Error> {
     (byte_count > SMALL_OUTPUT_BYTES)
-        .then(|| budget.clone().try_acquire_many_owned(byte_count.min(MAX_UNSENT_BYTES) as u32))
+        .then(|| budget.try_charge_bytes(get_client_host(), byte_count))
+        .map(|charge| {
+            charge.ok_or_else(|| report_overload("too many large responses are being sent"))
+        })
         .transpose()
-        .map_err(|_| report_overload("too many large responses are being sent"))
 }
 
 fn create_json_response(body: Bytes) -> Response {
