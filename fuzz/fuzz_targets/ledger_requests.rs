@@ -6,11 +6,27 @@
 mod fixture;
 
 use fixture::{ALICE, EXECUTOR, Node, create_delegate};
-use leasehold_protocol::SignedTransaction;
 use leasehold_protocol::wire::{LedgerRequest, UploadHeader, UploadPart, decode_messages};
+use leasehold_protocol::{Query, SignedTransaction};
 
 /// A request, the range of a valid commit to upload, or with `None` a block.
 type Step = Result<(bool, LedgerRequest), Option<(u8, u8)>>;
+
+/// Repeats the strings of a query with an odd ID to over 64 KiB, which no input is long enough for.
+fn extend_strings(request: &mut LedgerRequest) {
+    let LedgerRequest::Query { id, query, .. } = request else { return };
+    let strings = match query {
+        _ if *id % 2 == 0 => return,
+        Query::ListRecords { prefix, after, .. } => {
+            Vec::from_iter(after.iter_mut().chain([prefix]))
+        }
+        Query::DelegationByName { name: text, .. } | Query::DelegationByKey(text) => vec![text],
+        _ => return,
+    };
+    for text in strings {
+        *text = text.repeat((64 << 10) / text.len().max(1) + 1);
+    }
+}
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut node = Node::start_leading();
@@ -21,7 +37,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let header = UploadHeader::from(&SignedTransaction::decode(commit.clone()).unwrap());
     for step in decode_messages::<Step>(input).flatten().take(32) {
         match step {
-            Ok((is_executor, request)) => {
+            Ok((is_executor, mut request)) => {
+                extend_strings(&mut request);
                 node.send_request(if is_executor { EXECUTOR } else { ALICE }, request);
             }
             Err(Some((offset, end_offset))) => {
