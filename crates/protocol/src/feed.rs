@@ -26,7 +26,8 @@ pub struct FeedBlock {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaseEvent {
-    /// Precedes an owner's grants in each block, and goes to every lease when they change.
+    /// Precedes an owner's grants in each block, and goes to every lease when they change. A feed
+    /// may omit one that equals the owner's previous one.
     OwnerKeys {
         owner: PrincipalId,
         keys: Vec<PublicKey>,

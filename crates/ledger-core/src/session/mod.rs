@@ -7,6 +7,7 @@ mod answers;
 mod commits;
 mod identity;
 mod reads;
+mod sent_owners;
 mod streams;
 mod tokens;
 mod transfers;

@@ -10,6 +10,7 @@ use leasehold_protocol::{
 };
 
 use super::refuse_overload;
+use super::sent_owners::SentOwners;
 use super::transfers::Transfers;
 use super::watch::Watch;
 use crate::{Command, ConnectionId, View};
@@ -23,6 +24,7 @@ struct Feed {
     /// Remains until this node has the block that tells it the lease's key.
     unverified_proof: Option<Bytes>,
     transfers: Transfers,
+    sent_owners: SentOwners,
 }
 
 pub(super) struct Streams {
@@ -87,6 +89,7 @@ impl Streams {
             next_height,
             unverified_proof: Some(proof),
             transfers: Transfers::default(),
+            sent_owners: SentOwners::default(),
         });
         self.authenticate_feed(view).inspect_err(|_| self.feed = None)
     }
@@ -143,7 +146,8 @@ impl Streams {
         let Some(record) = view.find_block(feed.next_height).map_err(to_error)? else {
             return Ok(None);
         };
-        let block = record.effects.to_feed_block(lease);
+        let mut block = record.effects.to_feed_block(lease);
+        feed.sent_owners.remove_repeated_keys(&mut block.events);
         feed.next_height += 1;
         if block.events.last() == Some(&LeaseEvent::LeaseExpired) {
             self.feed = None;

@@ -100,3 +100,44 @@ fn forwards_a_renewal_once_and_returns_its_refusal_to_the_executor() {
     }
     assert_eq!(run_to_expiry(&mut node, lease), 25);
 }
+
+#[test]
+fn feed_sends_an_owners_many_keys_once_and_again_after_each_change() {
+    use leasehold_protocol::{Body, PrincipalChange};
+
+    let mut node = Node::start_leading();
+    let lease = node.register_lease();
+    let keys = Vec::from_iter((10..20).map(|index| get_key(index).get_public_key()));
+    let administer = |change: fn(_) -> PrincipalChange| Body::Administer {
+        principal: "principal-0".to_owned(),
+        changes: keys.iter().copied().map(change).collect(),
+    };
+    let list_key_counts = |node: &mut Node| {
+        let events =
+            node.take_responses(EXECUTOR).into_iter().flat_map(|response| match response {
+                LedgerResponse::FeedBlock { block, .. } => block.events,
+                _ => Vec::new(),
+            });
+        Vec::from_iter(events.filter_map(|event| match event {
+            LeaseEvent::OwnerKeys { keys, .. } => Some(keys.len()),
+            _ => None,
+        }))
+    };
+    for body in [
+        administer(PrincipalChange::AddKey),
+        create_delegate("a"),
+        create_delegate("b"),
+        administer(PrincipalChange::RemoveKey),
+        administer(PrincipalChange::AddKey),
+        create_delegate("c"),
+    ] {
+        node.submit_body(ALICE, body);
+        node.send_renewal(lease);
+        node.run_block();
+    }
+    assert_eq!(node.take_kinds(ALICE), ["receipt"; 6]);
+    assert_eq!(list_key_counts(&mut node), [11, 1, 11]);
+    // A new feed cannot know what an earlier one has sent.
+    node.follow_lease(EXECUTOR, lease, node.get_view().get_height() - 1);
+    assert_eq!(list_key_counts(&mut node), [11]);
+}
