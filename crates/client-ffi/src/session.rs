@@ -203,9 +203,23 @@ impl Session {
         }
     }
 
-    /// Cancels call `id` of `method` on `target`, and sends nothing more for it. If it was waiting for
-    /// a ledger transaction, returns that one's error.
-    pub fn expire_call(&mut self, id: u64, target: u64, method: &str) -> Option<Error> {
+    /// Returns the result of call `id` of `method` on `target`, or else cancels the call. A receipt
+    /// that arrived in between would leave neither a result nor a transaction to resolve.
+    pub fn poll_or_expire(
+        &mut self,
+        id: u64,
+        target: u64,
+        method: &str,
+    ) -> Result<Event, Option<Error>> {
+        let client = self.client.clone();
+        client.run_without_input(|| {
+            self.poll_result(id).ok_or_else(|| self.expire_call(id, target, method))
+        })
+    }
+
+    /// Sends nothing more for the call. If it was waiting for a ledger transaction, returns that
+    /// one's error.
+    fn expire_call(&mut self, id: u64, target: u64, method: &str) -> Option<Error> {
         // A module cannot wait, so none of its calls times out.
         if self.has_failed() || cfg!(target_family = "wasm") {
             self.release(id);

@@ -158,9 +158,9 @@ class Driver:
         self._calls.clear()
 
     def close_at_exit(self) -> None:
-        """The loop may be closed or stopped, or still run in a daemon thread."""
+        """The loop may be closed, stopped or the caller's, or still run in a daemon thread."""
         self.close_reason = self.close_reason or create_invalid_error("the process is exiting")
-        if self.loop.is_running():
+        if self.loop.is_running() and not self._is_on_loop():
             self.schedule_callback(self.finish_closing)
             self._thread.join(_LOOP_CHECK_INTERVAL_S)
         else:

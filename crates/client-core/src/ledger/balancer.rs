@@ -50,12 +50,9 @@ impl Ledger {
         let now = environment.now;
         self.discovery = Discovery { request_at: now, refresh_at: now + ADDRESS_REFRESH_INTERVAL };
         self.watch_nodes.set_archive_addresses(addresses.clone());
-        match self.nodes.set_archive_addresses(addresses) {
-            0 => {
-                let error = create_no_archive_error(&[]);
-                self.queries.fail_queries(environment, &error, |pool, _| pool == Pool::Archives);
-            }
-            archive_count => self.queries.set_archive_count(archive_count),
+        if self.nodes.set_archive_addresses(addresses) == 0 {
+            let error = create_no_archive_error(&[]);
+            self.queries.fail_queries(environment, &error, |pool, _| pool == Pool::Archives);
         }
     }
 }

@@ -24,6 +24,11 @@ const RECONNECT_SCHEDULE: Schedule =
 const STABLE_CONNECTION_TIME: Duration = Duration::from_secs(2);
 /// A connection that leaves a probe unanswered for this long is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// For every second attempt to connect after one has timed out. Handshakes take several round trips.
+const LONG_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(9);
+/// Behind a load balancer, any number of connections can reach one node. So this many handshakes must
+/// name another chain or version, without a result in between, to stand for most voters.
+const MIN_BALANCED_MISMATCH_COUNT: u32 = 15;
 /// An older height would shorten a transaction's validity too much.
 const MAX_HEIGHT_AGE: Duration = Duration::from_secs(2);
 
@@ -63,6 +68,8 @@ struct Node {
     outage: Option<Outage>,
     /// The established connections that fell silent since the last result from the node.
     silence_count: u32,
+    /// The connections that fell silent before their handshake.
+    handshake_timeout_count: usize,
     progress: Progress,
 }
 
@@ -93,6 +100,8 @@ pub(crate) struct Nodes {
     report_time: Time,
     /// When a ledger node last reported a current height.
     confirmation_time: Option<Time>,
+    /// The incompatible handshakes of voters since the last result or new block.
+    mismatch_count: u32,
     /// The latest reason that a connection failed, for error messages.
     last_failure: Option<String>,
 }
@@ -115,6 +124,7 @@ impl Nodes {
             height: Height::ZERO,
             report_time: environment.now,
             confirmation_time: None,
+            mismatch_count: 0,
             last_failure: None,
         }
     }
@@ -177,6 +187,9 @@ impl Nodes {
 
     /// Records a ledger node's current height.
     pub(super) fn confirm_height(&mut self, now: Time, height: Height) {
+        if height > self.height {
+            self.mismatch_count = 0;
+        }
         if height >= self.height {
             self.confirmation_time = Some(now);
             let outages = self.nodes.iter_mut().filter_map(|node| node.outage.as_mut());
@@ -438,6 +451,7 @@ impl Nodes {
     /// Records an answer, a receipt or a block, as opposed to the response to a probe.
     pub(super) fn observe_result(&mut self, index: NodeIndex) {
         self.get_node_mut(index).silence_count = 0;
+        self.mismatch_count = 0;
     }
 
     /// Returns for how long the node has left a probe unanswered, if its connection must be replaced.
@@ -451,23 +465,36 @@ impl Nodes {
         let (node, Environment { now, network, .. }) = (self.get_node_mut(index), environment);
         let (silence, connection) = (*now - node.silent_since?, node.connection?);
         let is_established = node.hello_time.is_some();
-        let timeout =
-            SILENCE_TIMEOUT * if is_established { 1 << node.silence_count.min(2) } else { 1 };
+        // Half of the nodes keep the short timeout, so the end of an outage is noticed as early.
+        let timeout = match node.handshake_timeout_count {
+            _ if is_established => SILENCE_TIMEOUT * (1 << node.silence_count.min(2)),
+            count @ 1.. if (count + usize::from(index)) % 2 == 1 => LONG_HANDSHAKE_TIMEOUT,
+            _ => SILENCE_TIMEOUT,
+        };
         let has_failed = silence >= timeout
             && silence >= timeout + get_upload_time()
             && !network.is_downloading(connection, *now)
             && !network.is_uploading(connection, *now);
         node.silence_count += u32::from(has_failed && is_established);
+        node.handshake_timeout_count += usize::from(has_failed && !is_established);
         has_failed.then_some(silence)
     }
 
     pub(super) fn observe_hello(&mut self, now: Time, index: NodeIndex, is_compatible: bool) {
         let node = self.get_node_mut(index);
         (node.hello_time, node.is_incompatible) = (is_compatible.then_some(now), !is_compatible);
+        self.mismatch_count += u32::from(!is_compatible && self.is_voter(index));
+    }
+
+    pub(super) fn is_incompatible(&self, index: NodeIndex) -> bool {
+        self.get_node(index).is_incompatible
     }
 
     /// Returns whether too few voters remain for a quorum that this client could talk to.
     pub(super) fn is_majority_incompatible(&self) -> bool {
+        if self.is_balanced {
+            return self.mismatch_count >= MIN_BALANCED_MISMATCH_COUNT;
+        }
         let voters = &self.nodes[..usize::from(self.get_voter_count())];
         voters.iter().filter(|node| node.is_incompatible).count() > voters.len() / 2
     }

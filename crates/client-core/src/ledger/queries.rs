@@ -28,8 +28,10 @@ struct PendingQuery {
     /// The node answers from its own state, and may wait for a block.
     is_local: bool,
     pool: Pool,
-    /// The nodes still to ask for history, or for the state of a listing, which few of them keep.
+    /// The nodes still to ask for the state of a listing, which few of them keep.
     gap_retry_count: usize,
+    /// The archives that lack the history. Only all of them together prove a gap.
+    gap_archives: Vec<NodeIndex>,
     choice: NodeChoice,
     options: RequestOptions,
     deadline: Deadline,
@@ -85,13 +87,14 @@ impl Queries {
         if pool_size == 0 && nodes.discovered_archives.is_none() {
             return environment.fail_request(id, create_no_archive_error(&[]));
         }
-        let may_lack_height = is_history || matches!(consistency, Consistency::AtHeight(_));
+        let may_lack_height = matches!(consistency, Consistency::AtHeight(_));
         let query = PendingQuery {
             encoding,
             credential,
             is_local: is_history || consistency != Consistency::Linearizable,
             pool,
             gap_retry_count: if may_lack_height { pool_size } else { 0 },
+            gap_archives: Vec::new(),
             choice,
             options,
             deadline: Deadline::new(environment.now + options.timeout),
@@ -107,18 +110,6 @@ impl Queries {
 
     pub fn has_archive_query(&self) -> bool {
         self.pending.values().any(|query| query.pool == Pool::Archives)
-    }
-
-    /// For the queries that have waited for the archives' addresses.
-    pub fn set_archive_count(&mut self, archive_count: usize) {
-        for query in self.pending.values_mut() {
-            if query.pool == Pool::Archives
-                && query.copies.is_empty()
-                && query.last_refusal.is_none()
-            {
-                query.gap_retry_count = archive_count;
-            }
-        }
     }
 
     pub fn handle_answer(
@@ -178,7 +169,21 @@ impl Queries {
             Error::Unavailable(_) | Error::NotLeader { .. } => {
                 nodes.set_suspect(node, true);
                 query.backoff.start_delay(environment, UNAVAILABLE_SCHEDULE, 0);
-                nodes.has_healthy_node(query.pool) && !matches!(query.choice, NodeChoice::Only(_))
+                // After a gap, the healthy node may be the one that lacks the history.
+                nodes.has_healthy_node(query.pool)
+                    && !matches!(query.choice, NodeChoice::Only(_))
+                    && query.gap_archives.is_empty()
+            }
+            Error::Gap { .. }
+                if query.pool == Pool::Archives && !matches!(query.choice, NodeChoice::Only(_)) =>
+            {
+                query.gap_archives.push(node);
+                if query.choose_other_archive(nodes).is_none() {
+                    return self.complete_query(environment, id, Err(error.into()));
+                }
+                // A timeout must not report the gap either.
+                query.last_refusal = None;
+                return query.send_copy(environment, nodes);
             }
             Error::Gap { .. }
                 if query.gap_retry_count > 0 && !matches!(query.choice, NodeChoice::Only(_)) =>
@@ -261,9 +266,20 @@ impl Queries {
 }
 
 impl PendingQuery {
+    /// Returns an archive that may have the history: a healthy one, or else each in turn.
+    fn choose_other_archive(&self, nodes: &Nodes) -> Option<NodeIndex> {
+        let indexes = nodes.get_indexes(Pool::Archives).map(|index| index as NodeIndex);
+        indexes
+            .filter(|node| !self.gap_archives.contains(node) && !nodes.is_incompatible(*node))
+            .min_by_key(|&node| (nodes.is_suspect(node), Some(node) <= self.node))
+    }
+
     fn send_copy(&mut self, environment: &mut Environment, nodes: &mut Nodes) {
         let node = match self.choice {
             NodeChoice::Only(node) => Some(node),
+            _ if !self.gap_archives.is_empty() => {
+                self.choose_other_archive(nodes).or(self.gap_archives.first().copied())
+            }
             NodeChoice::Preferred(node) if !nodes.is_suspect(node) => Some(node),
             _ => nodes.choose_node(environment.now, self.pool),
         };

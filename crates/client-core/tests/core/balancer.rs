@@ -193,3 +193,28 @@ fn asks_each_archive_that_the_ledger_names_and_fails_at_once_without_any() {
     addresses.sort_unstable();
     assert_eq!(addresses, archives);
 }
+
+#[test]
+fn fails_for_another_chain_only_if_no_connection_reaches_a_quorum() {
+    for (nodes, is_fatal) in [(&[4, 4, 4, 4, 0, 1, 2, 3][..], false), (&[4], true)] {
+        let mut fixture = create_fixture(AddressScope::Proxy, nodes);
+        fixture.foreign_nodes.insert(4);
+        start_submission(&mut fixture);
+        fixture.advance_time(2 * SECOND);
+        let code = fixture.core.poll_reply().map(|(_, reply)| reply.unwrap_err().get_code());
+        assert_eq!(code, is_fatal.then_some("chain_mismatch"), "{nodes:?}");
+        assert_eq!(fixture.submissions.is_empty(), is_fatal, "{nodes:?}");
+    }
+}
+
+#[test]
+fn gives_some_handshakes_more_time_after_a_timeout() {
+    let mut fixture = create_fixture(AddressScope::Direct, &[0]);
+    fixture.unreachable_nodes.insert(0);
+    start_query(&mut fixture, Query::Parameters);
+    fixture.advance_time(6 * SECOND);
+    let connections = Vec::from_iter(fixture.peers.keys().copied());
+    fixture.advance_time(5 * SECOND);
+    let kept_count = connections.iter().filter(|id| fixture.peers.contains_key(id)).count();
+    assert!((1..connections.len()).contains(&kept_count), "{kept_count} of {connections:?}");
+}

@@ -156,6 +156,17 @@ fn reports_a_gap_only_after_it_has_asked_every_archive() {
 }
 
 #[test]
+fn reports_no_gap_while_another_archive_is_silent() {
+    let fixture = &mut create_fixture();
+    request_changes(fixture);
+    let short_archive = answer_request(fixture, Some(Error::Gap { oldest: 9 }));
+    fixture.silent_nodes.remove(&short_archive);
+    // The fixture would panic if that archive got the query again.
+    fixture.advance_time(Duration::from_secs(31));
+    assert_eq!(take_error_code(fixture), Some("unavailable"));
+}
+
+#[test]
 fn fails_at_once_without_an_archive_of_its_chain() {
     let fixture = &mut Fixture::new();
     request_changes(fixture);

@@ -58,6 +58,8 @@ pub struct Fixture {
     pub resets_connections: bool,
     /// The chain that the ledger nodes name in their handshake.
     pub ledger_chain_id: ChainId,
+    /// They name another one.
+    pub foreign_nodes: BTreeSet<NodeIndex>,
     pub connect_count: usize,
     pub has_checkpoints: bool,
     /// That of every delegation, except for its sequence.
@@ -134,6 +136,7 @@ impl Fixture {
             drops_requests: false,
             resets_connections: false,
             ledger_chain_id: CHAIN_ID,
+            foreign_nodes: BTreeSet::new(),
             connect_count: 0,
             has_checkpoints: true,
             checkpoint: CommittedState {
@@ -330,6 +333,13 @@ impl Fixture {
                     let mut hello = Hello::decode(payload, CHAIN_ID).unwrap();
                     if let Peer::Ledger(_) = peer {
                         hello.chain_id = self.ledger_chain_id;
+                    }
+                    if self
+                        .reached_nodes
+                        .get(&connection)
+                        .is_some_and(|node| self.foreign_nodes.contains(node))
+                    {
+                        hello.chain_id = ChainId([9; 8]);
                     }
                     let mut frame = Vec::new();
                     append_frame(&mut frame, |output| output.extend(hello.encode()));

@@ -237,18 +237,14 @@ fn run_call(
     });
     let result = client.wait_for_event(timeout_ms, &mut |session| session.poll_result(id));
     let expire_call = |session: &mut Session| {
-        session.poll_result(id).unwrap_or_else(|| {
+        // A hosted client's input needs this lock.
+        let _connections = client.get_connections().map(lock_mutex);
+        session.poll_or_expire(id, target, method).unwrap_or_else(|error| {
             // Any other method may have taken effect in an earlier transaction.
             let is_conclusive =
                 |error: &Error| method == "write" || matches!(error, Error::OutcomeUnknown { .. });
             let timeout = Error::Timeout(format!("waited {timeout_ms} ms for {method}"));
-            Event::from_result(
-                id,
-                Err(session
-                    .expire_call(id, target, method)
-                    .filter(is_conclusive)
-                    .unwrap_or(timeout)),
-            )
+            Event::from_result(id, Err(error.filter(is_conclusive).unwrap_or(timeout)))
         })
     };
     result.unwrap_or_else(|| client.update_session(expire_call))

@@ -105,8 +105,15 @@ impl Client {
         crate::driver::erase_future(self.driver.submit(self.get_key()?, body, self.request)).await
     }
 
-    /// For the C ABI, whose calls have timeouts of their own. No other thread may drop a future of
-    /// this client meanwhile.
+    /// For the C ABI. No response and no timeout completes a future during `run`.
+    #[doc(hidden)]
+    pub fn run_without_input<T>(&self, run: impl FnOnce() -> T) -> T {
+        let _input = self.driver.lock_input();
+        run()
+    }
+
+    /// For the C ABI, whose calls have timeouts of their own. The future must have been polled in the
+    /// same `run_without_input`, and no other thread may drop a future of this client meanwhile.
     #[doc(hidden)]
     pub fn expire_dropped_submission(&self, drop_future: impl FnOnce()) -> Option<Error> {
         self.driver.expire_dropped_submission(drop_future)

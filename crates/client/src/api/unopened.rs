@@ -11,6 +11,8 @@ use crate::{Client, Error, ReadOptions};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// Covers a renewal that was in flight when the executor died, and the block of the expiry.
 const EXPIRY_MARGIN_BLOCKS: u64 = 5;
+/// A repetition of the call may have played without a commit, and gets this long to resume.
+const RESUME_MARGIN_BLOCKS: u64 = 5;
 
 /// Runs the refunds of a delegation that reverts before its first transaction, and returns the
 /// error that says so. It waits until a dead executor's lease must have expired. A revoke would be
@@ -23,11 +25,12 @@ pub(super) async fn abandon_unopened(client: &Client, name: &str) -> Option<Erro
     loop {
         let info = client.get_delegation_by_name(name).await.ok()?;
         let number = info.assignment.number;
-        if info.is_unstarted() {
-            client.close(number).await.ok()?;
-            return Some(Error::Ended(client.get_delegation(number).await.ok()?.into()));
-        }
-        if info.end.is_some() || info.committed_sequence.0 > 0 || height >= last_height {
+        if let Some(end) = info.end.as_ref().filter(|_| info.is_unstarted()) {
+            if height >= end.height + RESUME_MARGIN_BLOCKS {
+                client.close(number).await.ok()?;
+                return Some(Error::Ended(client.get_delegation(number).await.ok()?.into()));
+            }
+        } else if info.end.is_some() || info.committed_sequence.0 > 0 || height >= last_height {
             return None;
         }
         let consistency = Consistency::MinHeight(height + 1);

@@ -81,6 +81,7 @@ pub(super) async fn run_connection(
     };
     tracing::debug!(address, %error, "a connection ended");
     if let Some(driver) = driver.upgrade() {
+        let _input = driver.lock_input();
         driver.update_core(|core, now| core.handle_disconnect(now, id, error.to_string()));
     }
 }
@@ -103,6 +104,7 @@ impl Connection {
                 if input.filled().is_empty() {
                     return Poll::Ready(io::Error::other("the peer closed the connection"));
                 }
+                let _input = driver.lock_input();
                 driver.update(|shared, now| shared.handle_input(now, self.id, input.filled()));
             }
             context.waker().wake_by_ref();

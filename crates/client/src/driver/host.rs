@@ -42,3 +42,39 @@ impl Host {
         self.0.update_core(update)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use leasehold_protocol::{Body, ChainId, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn no_other_thread_completes_a_submission_between_its_last_poll_and_its_expiry() {
+        let (chain_id, seed) = (ChainId([1; 8]), [0; 32]);
+        let config = CoreConfig {
+            chain_id,
+            node_count: 1,
+            archive_count: 0,
+            connections_per_executor: 1,
+            seed,
+        };
+        let host = Host::new(config, Time::ZERO).unwrap();
+        let client = host.create_client().with_key(SigningKey::from_seed(seed));
+        let mut submission = Box::pin(client.submit(Body::Close(Vec::new())));
+        let error = std::thread::scope(|scope| {
+            client.run_without_input(|| {
+                assert!(
+                    submission.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending()
+                );
+                host.set_time(Time::ZERO + Duration::from_secs(60));
+                scope.spawn(|| host.handle_timeout());
+                std::thread::sleep(Duration::from_millis(100));
+                client.expire_dropped_submission(|| drop(submission))
+            })
+        });
+        assert!(error.is_some());
+    }
+}

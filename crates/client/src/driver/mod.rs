@@ -40,7 +40,8 @@ const WATCH_QUEUE_BLOCKS: usize = 64;
 
 pub(crate) struct Driver {
     shared: Mutex<Shared>,
-    /// It is locked before `shared`.
+    /// Input and timers hold it, before `shared`, so no request completes while a caller does.
+    input_lock: Mutex<()>,
     node_count: usize,
 }
 
@@ -92,7 +93,7 @@ impl Driver {
             streams: SlotMap::default(),
             full_stream_count: 0,
         });
-        Self { shared, node_count: config.node_count }
+        Self { shared, input_lock: Mutex::new(()), node_count: config.node_count }
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -105,11 +106,16 @@ impl Driver {
 
     /// Runs the timers that are due. Returns the delay until the next call.
     fn handle_timeout(&self) -> Duration {
+        let _input = self.lock_input();
         self.update(|shared, now| {
             shared.core.handle_timeout(now);
             shared.sleepers.wake_due(now);
             shared.core.get_deadline() - now
         })
+    }
+
+    pub fn lock_input(&self) -> MutexGuard<'_, ()> {
+        self.input_lock.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 
     #[inline]
