@@ -235,6 +235,16 @@ impl Recording {
                 }
             }
         }
+        // The ledger has forgotten the lineage, so it has ended at an unknown position.
+        if self.end_height.is_none()
+            && let Some(last) = self.segments.iter_mut().rfind(|last| last.committed.is_some())
+            && last.number <= state.get_last_delegation_number()
+            && Some(last.number) > last_number
+        {
+            last.committed.iter_mut().for_each(|committed| committed.is_exact = false);
+            last.phase = last.phase.max(Phase::Reverted);
+            self.end_height = Some(state.get_height());
+        }
     }
 
     /// Adds what another archive has learned from the ledger.

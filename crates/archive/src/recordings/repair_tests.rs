@@ -111,7 +111,7 @@ impl Cluster {
         let mut settings = RecordingSettings {
             directory: PathBuf::new(),
             chain_id: CHAIN_ID,
-            retained_blocks: 100_000,
+            retained_blocks: 1_000_000,
             max_bytes_per_owner: u64::MAX,
         };
         configure(&mut settings);
@@ -387,6 +387,31 @@ fn an_archive_asks_a_peer_that_it_did_not_list_when_it_skipped_blocks() {
         cluster.get_node(0).run_round();
         assert!(cluster.is_current(0));
         assert_eq!(cluster.get_node(0).has_match(origin), archive_count == 2);
+    }
+}
+
+#[test]
+fn a_recording_whose_end_the_ledger_has_forgotten_is_truncated_unless_a_peer_knows_it() {
+    let mut cluster = Cluster::start(2, |_| {});
+    let assignment @ Assignment { origin, .. } = cluster.start_match();
+    cluster.get_node(0).store_uploads(create_match_chunks(origin, b""));
+    cluster.run_block(|ledger| ledger.commit_value(assignment, "1", None));
+    cluster.send_blocks(0, 0, usize::MAX);
+    cluster.run_block(|ledger| ledger.commit_value(assignment, "2", create_finish("")));
+    cluster.get_node(1).store_uploads(vec![create_chunk(origin, (1, 2), b"")]);
+    cluster.send_blocks(1, 0, usize::MAX);
+    while cluster.ledger.state.find_recorded(origin).is_some() {
+        cluster.ledger.skip_blocks(1000);
+    }
+    cluster.ledger.healthy_leases.clear();
+    cluster.advance_blocks(1);
+    (0..2).for_each(|index| cluster.send_blocks(index, cluster.blocks.len() - 1, 1));
+    for (index, is_exact) in [(1, false), (2, true)] {
+        let node = cluster.get_node(0);
+        let found = node.recordings.read_view(|view| view.find_recording(origin)).unwrap().unwrap();
+        let expected = catalog::Committed { sequence: Sequence(index), index, is_exact };
+        assert_eq!((found.find_committed(), found.end_height.is_some()), (Some(expected), true));
+        node.run_round();
     }
 }
 

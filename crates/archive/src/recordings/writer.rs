@@ -47,8 +47,8 @@ pub enum StoreChange {
 
 pub struct Writer {
     recordings: Arc<Recordings>,
-    /// The lineages with chunks of a delegation that no block has shown. It may have ended in one
-    /// that this archive has skipped.
+    /// The lineages to look up in the next block's state, since they may have changed in one that this
+    /// archive has skipped: those with chunks of an unknown delegation, and the live ones of a catalog.
     unconfirmed: BTreeSet<DelegationNumber>,
     /// For each owner, the live recording that its limit has cut last.
     eviction_cursors: BTreeMap<PrincipalId, u64>,
@@ -123,6 +123,8 @@ impl Writer {
                     for (origin, other) in entries {
                         batch.update_recording((origin, Some(other.owner)), |_, recording| {
                             recording.merge_peer(other);
+                            self.unconfirmed
+                                .extend(recording.end_height.is_none().then_some(origin));
                             Ok(())
                         })?;
                     }
