@@ -30,7 +30,7 @@ struct PendingQuery {
     pool: Pool,
     /// The nodes still to ask for the state of a listing, which few of them keep.
     gap_retry_count: usize,
-    /// The archives that lack the history. Only all of them together prove a gap.
+    /// The archives that lack the history. The query waits for the others until its timeout.
     gap_archives: Vec<NodeIndex>,
     choice: NodeChoice,
     options: RequestOptions,
@@ -181,8 +181,8 @@ impl Queries {
                 if query.choose_other_archive(nodes).is_none() {
                     return self.complete_query(environment, id, Err(error.into()));
                 }
-                // A timeout must not report the gap either.
-                query.last_refusal = None;
+                // An archive that is lost for good must not keep a consumer from starting again.
+                query.last_refusal = Some(error);
                 return query.send_copy(environment, nodes);
             }
             Error::Gap { .. }

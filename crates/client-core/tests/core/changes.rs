@@ -156,14 +156,16 @@ fn reports_a_gap_only_after_it_has_asked_every_archive() {
 }
 
 #[test]
-fn reports_no_gap_while_another_archive_is_silent() {
+fn waits_for_a_silent_archive_before_it_reports_a_gap() {
     let fixture = &mut create_fixture();
     request_changes(fixture);
     let short_archive = answer_request(fixture, Some(Error::Gap { oldest: 9 }));
     fixture.silent_nodes.remove(&short_archive);
     // The fixture would panic if that archive got the query again.
-    fixture.advance_time(Duration::from_secs(31));
-    assert_eq!(take_error_code(fixture), Some("unavailable"));
+    fixture.advance_time(Duration::from_secs(29));
+    assert!(fixture.core.poll_reply().is_none());
+    fixture.advance_time(Duration::from_secs(2));
+    assert_eq!(take_error_code(fixture), Some("gap"));
 }
 
 #[test]
