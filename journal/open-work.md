@@ -1,6 +1,6 @@
 # Open work
 
-What is known to be wrong, weak or untested. Delete an item with its fix. The manual has the [known issues](../docs/known-issues.md).
+What is known to be wrong, weak or untested. Delete an item with its fix. The README has the [known issues](../README.md#known-issues).
 
 ## Defects and limits
 - A slot stays [connected](presence.md) while any player keeps reporting the delegation as unreachable or stalled, and after all of an executor's connections have closed together, until it hears a client.

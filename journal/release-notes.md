@@ -67,7 +67,7 @@ The [changelog](../CHANGELOG.md) is the summary for users. Numbers in parenthese
 - A nearby client whose output an executor throttles is not left silent for many seconds (309).
 - A draining executor whose lease has expired recovers its matches before it exits (312).
 - A standby returns a revoked match that its primary cannot commit (321, 366). A writer that returns with a pending read keeps its match (322).
-- With steady blocks of up to 4.5 s, and across repeated ledger outages, `revoke` and the return from an executor that its clients have lost take at most 15 s (340 to 342), and a standby takes over from a primary that has failed before (338). A slowdown during a revoke, or a further fault such as a slow uplink, can still delay it ([bug 61](../docs/known-issues.md)).
+- With steady blocks of up to 4.5 s, and across repeated ledger outages, `revoke` and the return from an executor that its clients have lost take at most 15 s (340 to 342), and a standby takes over from a primary that has failed before (338). A slowdown during a revoke, or a further fault such as a slow uplink, can still delay it ([bug 61](../README.md#known-issues)).
 - A checkpoint uploads over a path that closes each connection after some kilobytes, and stops no other match (339).
 
 ## 0.1.0 (`cc5a119c`)
@@ -122,7 +122,7 @@ The releases refuse each other's connections, so there is no rolling upgrade, an
 
 ### Fixed
 
-Each number has a file in [`bugs/`](bugs). [Known issues](../docs/known-issues.md) lists what remains.
+Each number has a file in [`bugs/`](bugs). [Known issues](../README.md#known-issues) lists what remains.
 
 - Refunds, replays, late fees, remainders, aliased transfers and a timed-out `delegate` no longer create, destroy or strand money (1 to 3, 8, 10 to 13).
 - A fenced holder cannot write on a successor, and a match whose checkpoints are refused commits or ends (5 to 7, 97). No recovery reuses a delegation number (4).

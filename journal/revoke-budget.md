@@ -79,7 +79,7 @@ The same work found four more steps that waited for a block, or assumed that one
 
 ## What remains
 
-All of this is bug 61, and the [known issues](../docs/known-issues.md) name the tests.
+All of this is bug 61, and the [known issues](../README.md#known-issues) name the tests.
 
 - Blocks that become much slower defeat the predictions: those of an automatic revoke, of a reservation, and of the three extensions.
   For an automatic revoke no rule can avoid that. A block that opens after 6 s of silence may be the last one that is published within 15 s, so it would have to revert.
