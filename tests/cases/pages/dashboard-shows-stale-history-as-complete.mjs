@@ -1,0 +1,23 @@
+// docs/reference/dashboard.md: one of two archives is cut off from the voters, and a key is written twice more.
+// Its look-up must list all three changes, or say where the history ends. --control cuts nothing.
+import { launchBrowser } from "../../http/browser.js";
+import { Transaction, isControl, runCase, settle } from "../support/case.mjs";
+import { Cluster } from "../support/cluster.mjs";
+import { setRules } from "../support/firewall.mjs";
+import { lookUp } from "../support/pages.mjs";
+
+await runCase(async () => {
+  const cluster = await Cluster.start({ archiveCount: 2 });
+  const [client, browser] = [await cluster.connect(), await launchBrowser()];
+  const lookUpSword = (hasText) => lookUp(browser, cluster, { record: "sword" }, hasText);
+  await client.write(new Transaction().put("sword", "first"));
+  await lookUpSword(/History.*first/);
+  const { groupId, peerPort } = cluster.getNode("archive-1");
+  const ports = cluster.voters.map((voter) => voter.peerPort);
+  if (!isControl)
+    setRules([`tcp dport ${peerPort} drop`, `meta skgid ${groupId} tcp dport { ${ports} } drop`]);
+  for (const value of ["second", "third"])
+    await client.write(new Transaction().put("sword", value));
+  const result = await settle(lookUpSword(/History.*(third|up to height|behind)/), 10_000);
+  return { hasPassed: "value" in result, message: await lookUpSword(/History/) };
+});
