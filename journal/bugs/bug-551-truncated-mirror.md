@@ -6,3 +6,4 @@
 - **Rejected.** A trigger on `TRUNCATE` misses a restored table, whose dump has the trigger. A new column would break logical replicas and `SELECT *`, and adding it would wait for every reader.
 - **Cost.** `VACUUM FULL`, `CLUSTER` and a restored dump cause a reload. Tables of 0.2.0 are taken as they are. A role that does not own the position table keeps the filenodes in memory, and so misses a `TRUNCATE` while it is stopped. Rows that someone edits are not detected.
 - **Test.** `history/truncated-mirror-stays-wrong` and `history/replaced-rows-leave-mirror-wrong`.
+- **What failed.** A reload deleted every row first, so `VACUUM FULL` cascaded into the application's tables (`history/vacuum-makes-sink-delete-referencing-rows`). It now replaces the rows, and deletes only the absent ones.

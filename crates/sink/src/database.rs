@@ -51,8 +51,7 @@ impl Database {
         let rest = rest.replace('@', "%40");
         let (base, query) = rest.split_once('?').unwrap_or((&rest, ""));
         // The library knows neither `sslrootcert` nor the modes that verify.
-        let (mut tls, mut addresses, mut others) =
-            (TlsSettings::from_environment(), vec![], vec![]);
+        let (mut tls, mut addresses, mut others) = (TlsSettings::default(), vec![], vec![]);
         for parameter in query.split('&') {
             match parameter.split_once('=') {
                 Some(("sslmode", value)) => tls.mode = Some(value.to_owned()),
@@ -79,7 +78,15 @@ impl Database {
         let is_local = |server: &Server| {
             is_local_host(&server.host) && server.address.is_none_or(|ip| ip.is_loopback())
         };
-        let (ssl_mode, tls) = tls.create_config(servers.iter().all(is_local))?;
+        let is_local = servers.iter().all(is_local);
+        // As in libpq, no setting applies to a Unix socket.
+        if servers
+            .iter()
+            .all(|server| matches!(server.host, Host::Unix(_)) && server.address.is_none())
+        {
+            tls.mode = Some("disable".to_owned());
+        }
+        let (ssl_mode, tls) = tls.with_environment(is_local).create_config(is_local)?;
         config.ssl_mode(ssl_mode);
         Ok(Self { servers, config, tls: MakeRustlsConnect::new(tls) })
     }

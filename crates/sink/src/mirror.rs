@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use leasehold_client::{ChangeBatch, ChangeFeed, Client, Error, Profile};
 use leasehold_protocol::Error as Refusal;
-use leasehold_protocol::limits::GENERATION_HEIGHTS;
 use tokio_postgres::error::SqlState;
 use tracing::{info, warn};
 
@@ -172,7 +171,7 @@ impl Mirror<'_> {
                 self.table.records, previous.chain_id
             );
             let is_restore = chain_id.has_common_ancestor(previous.chain_id)
-                && height.0 / GENERATION_HEIGHTS > previous.height.0 / GENERATION_HEIGHTS;
+                && height.get_generation() > previous.height.get_generation();
             ensure!(is_restore, TableConflict(problem));
             warn!("chain {} was restored as {chain_id}; reloading the table", previous.chain_id);
         }
@@ -180,9 +179,12 @@ impl Mirror<'_> {
         let (start_time, mut report_time, mut record_count) = (Instant::now(), Instant::now(), 0);
         let compute_rate =
             |count: usize| (count as f64 / start_time.elapsed().as_secs_f64()) as u64;
-        update.delete_records().await?;
+        let had_records = update.has_records().await?;
         loop {
-            update.insert_records(&batch.block).await?;
+            match had_records {
+                true => update.apply_block(&batch.block).await?,
+                false => update.insert_records(&batch.block).await?,
+            }
             self.metrics.loaded_records.inc_by(batch.block.changes.len() as u64);
             record_count += batch.block.changes.len();
             if batch.is_complete {
@@ -199,6 +201,9 @@ impl Mirror<'_> {
                 );
             }
             batch = self.wait_for_batch(&mut feed, &update).await?;
+        }
+        if had_records {
+            update.delete_stale_records(height).await?;
         }
         update.commit_position(Position { chain_id, height }).await?;
         info!(record_count, records_per_s = compute_rate(record_count), "loaded the table");

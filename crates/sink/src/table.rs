@@ -170,8 +170,13 @@ impl Table {
 }
 
 impl Update<'_> {
-    /// Unlike `TRUNCATE`, this lets readers see the previous rows until the commit.
-    pub async fn delete_records(&self) -> Result<()> {
+    pub async fn has_records(&self) -> Result<bool> {
+        self.session.has_rows(&format!("SELECT FROM {}", self.table.records)).await
+    }
+
+    /// Deletes the rows that a load at `height` has not written. The others were never deleted, so
+    /// foreign keys to them hold.
+    pub async fn delete_stale_records(&self, height: Height) -> Result<()> {
         let (records, mut start) = (&self.table.records, String::new());
         loop {
             let remainder = format!("FROM {records} WHERE key >= decode('{start}', 'hex')");
@@ -179,10 +184,11 @@ impl Update<'_> {
                 "SELECT encode(key, 'hex') {remainder} ORDER BY key OFFSET {MAX_STATEMENT_ROWS} LIMIT 1"
             );
             let rows = self.session.execute(&query).await?;
+            let deletion = format!("DELETE {remainder} AND height <> {height}");
             let Some(end) = rows.first().and_then(|row| row.get(0)) else {
-                return self.session.execute(&format!("DELETE {remainder}")).await.map(drop);
+                return self.session.execute(&deletion).await.map(drop);
             };
-            let statement = format!("DELETE {remainder} AND key < decode('{end}', 'hex')");
+            let statement = format!("{deletion} AND key < decode('{end}', 'hex')");
             self.session.execute(&statement).await?;
             start = end.to_owned();
         }

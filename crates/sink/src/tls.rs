@@ -23,15 +23,19 @@ use x509_cert::der::{Decode, Encode};
 use x509_cert::ext::pkix::{BasicConstraints, NameConstraints, SubjectAltName};
 use x509_cert::{Certificate, Version};
 
+#[derive(Default)]
 pub struct TlsSettings {
     pub mode: Option<String>,
     pub roots_path: Option<String>,
 }
 
 impl TlsSettings {
-    pub fn from_environment() -> Self {
+    /// Adds what the URL lacks. `PGSSLROOTCERT` alone requires no TLS of a local server.
+    pub fn with_environment(self, is_local: bool) -> Self {
         let read_variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
-        Self { mode: read_variable("PGSSLMODE"), roots_path: read_variable("PGSSLROOTCERT") }
+        let mode = self.mode.or_else(|| read_variable("PGSSLMODE"));
+        let roots_path = read_variable("PGSSLROOTCERT").filter(|_| mode.is_some() || !is_local);
+        Self { mode, roots_path: self.roots_path.or(roots_path) }
     }
 
     pub fn create_config(&self, is_local: bool) -> Result<(SslMode, ClientConfig)> {

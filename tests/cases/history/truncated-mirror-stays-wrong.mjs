@@ -20,10 +20,7 @@ await runCase(async () => {
     isControl ? DROP : hasFlag("recreate") ? RECREATE : "TRUNCATE leasehold_records",
   );
   await client.write(new Transaction().put("item/2", "bob"));
-  const hasNewRow = await postgres.pollForRow("item/2", "bob", 15_000);
-  // A sink that refuses the table leaves no wrong answer at a current height.
-  if (!hasNewRow && sink.exitCode !== null)
-    return { hasPassed: true, message: sink.describeState() };
+  await postgres.pollForRow("item/2", "bob", 15_000);
   const listKeys = () =>
     postgres.runQuery(
       "SELECT string_agg(encode(key, 'escape'), ' ' ORDER BY key) FROM leasehold_records",
