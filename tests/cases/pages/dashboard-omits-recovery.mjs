@@ -13,11 +13,7 @@ await runCase(async () => {
   const { number } = game;
   if (!isControl) {
     cluster.signalNode("executor-1", "SIGSTOP");
-    await waitUntil(
-      "the revert",
-      60_000,
-      async () => (await client.getDelegation(number)).state !== "active",
-    );
+    await waitUntil("the revert", 60_000, async () => (await client.getDelegation(number)).end);
     cluster.signalNode("executor-1", "SIGCONT");
     await waitUntil("the recovery", 60_000, () => game.number > number);
   }

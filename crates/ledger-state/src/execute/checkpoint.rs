@@ -364,7 +364,8 @@ fn check_progress(
 
 /// Returns the bits of `slots` for which `checkpoint` starts no epoch.
 fn remove_opened_slots(slots: u64, checkpoint: &Checkpoint) -> u64 {
-    let opened = checkpoint.slots.iter().filter(|update| update.new_epochs.is_some());
+    // The next holder of a released slot starts no epoch, so a transaction counts too.
+    let opened = checkpoint.slots.iter();
     opened.fold(slots, |slots, update| slots & !1u64.unbounded_shl(update.slot.into()))
 }
 

@@ -71,15 +71,20 @@ impl Viewer<'_> {
 
     /// Whether this viewer's slot was another player's, and it has not opened that as of `row`.
     pub(crate) fn has_unopened_slot(self, row: &Delegation) -> bool {
-        let Self::Holder { reset: Some((slot, generation)), .. } = self else { return false };
-        row.terms.slot_generations.get_generation(slot) < generation
-            || row.unopened_slots.unbounded_shr(slot.into()) & 1 == 1
+        let Self::Holder { reset: Some((slot, _)), .. } = self else { return false };
+        self.has_later_generation(row) || row.unopened_slots.unbounded_shr(slot.into()) & 1 == 1
     }
 
-    /// Whether `row` was succeeded before this viewer took its slot from another player.
+    fn has_later_generation(self, row: &Delegation) -> bool {
+        matches!(self, Self::Holder { reset: Some((slot, generation)), .. }
+            if row.terms.slot_generations.get_generation(slot) < generation)
+    }
+
+    /// Whether `row` was succeeded before this viewer took its slot from another player. An open may
+    /// be in no checkpoint, so `unopened_slots` would withhold a rollback's state from a holder.
     fn follows_delegation(self, row: &Delegation) -> bool {
         row.end.as_ref().is_some_and(|end| end.continuation.get_successor().is_some())
-            && self.has_unopened_slot(row)
+            && self.has_later_generation(row)
     }
 }
 
