@@ -19,6 +19,8 @@ use crate::{
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(5);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(100);
 
+const HASH_TABLE_MODULES: [&str; 2] = ["std::collections::hash::", "hashbrown::"];
+
 const PENDING_CAUSE: &str = "no checkpoint has them yet; they can join if the delegation continues, \
     and the fees are refunded otherwise";
 
@@ -78,6 +80,18 @@ impl LockTerms {
     }
 }
 
+/// A hash table's order differs between processes, which would make a repetition another request.
+/// Only the iterator's type name shows that source. Any other order is kept, because sorting it would
+/// make a request of 0.2.0 differ from its repetition.
+fn collect_added_keys<I: Iterator<Item: AsRef<str>>>(keys: I) -> Result<KeyList> {
+    let mut keys = Vec::from_iter(keys);
+    let type_name = std::any::type_name::<I>();
+    if HASH_TABLE_MODULES.iter().any(|module| type_name.contains(module)) {
+        keys.sort_by(|left, right| left.as_ref().cmp(right.as_ref()));
+    }
+    Ok(KeyList::new(keys)?)
+}
+
 /// The request of [`Delegation::add_keys`]. Await it.
 #[must_use]
 pub struct AdditionBuilder {
@@ -93,9 +107,10 @@ impl Delegation {
     ///
     /// If the executor never takes them, the ledger unlocks them and runs the request's refunds,
     /// and the call fails with `join_refunded`. Repeating a request that pays never pays again.
-    /// The order of `keys` is part of the request, so sort those of a `HashSet`.
+    /// The order of `keys` is part of the request, except for those that come directly from a
+    /// `HashSet` or a `HashMap`, which are sorted.
     pub fn add_keys(&self, keys: impl IntoIterator<Item = impl AsRef<str>>) -> AdditionBuilder {
-        let keys = KeyList::new(keys).map_err(Error::from);
+        let keys = collect_added_keys(keys.into_iter());
         let (terms, request_id) = Default::default();
         AdditionBuilder { delegation: self.clone(), keys, terms, request_id }
     }
@@ -248,5 +263,30 @@ impl IntoFuture for AdditionBuilder {
 
     fn into_future(self) -> Self::IntoFuture {
         Box::pin(self.add_keys())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{HashMap, HashSet};
+
+    use super::*;
+
+    #[test]
+    fn sorts_only_the_added_keys_of_a_hash_table() {
+        let keys = Vec::from_iter((10..50).map(|index| format!("item/{index}")));
+        let set = HashSet::<String>::from_iter(keys.clone());
+        let map = HashMap::<_, _>::from_iter(keys.iter().zip(0..));
+        let lists = [
+            collect_added_keys(set.iter()),
+            collect_added_keys(set.iter().map(|key| key.to_lowercase())),
+            collect_added_keys(map.keys()),
+            collect_added_keys(set.into_iter()),
+        ];
+        for list in lists {
+            assert_eq!(list.unwrap(), KeyList::new(&keys).unwrap());
+        }
+        let reversed_list = collect_added_keys(keys.iter().rev()).unwrap();
+        assert_eq!(reversed_list, KeyList::new(keys.iter().rev()).unwrap());
     }
 }
