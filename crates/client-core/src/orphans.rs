@@ -54,7 +54,12 @@ enum Subject {
     /// Its receipt may have expired, so the name has to be looked up, which needs the owner's ID.
     Name { owner: Option<PrincipalId>, valid_until_height: Height },
     /// The name's first delegation, which the request has created if it started in its validity.
-    Origin { number: DelegationNumber, valid_until_height: Height },
+    /// `fallback` is the latest one, if its end height implies such a start.
+    Origin {
+        number: DelegationNumber,
+        valid_until_height: Height,
+        fallback: Option<DelegationNumber>,
+    },
     /// The latest known delegation of the lineage.
     Delegation(DelegationNumber),
 }
@@ -63,6 +68,7 @@ struct Orphan {
     key: Arc<SigningKey>,
     /// Empty if the subject was a delegation from the start.
     name: String,
+    duration_blocks: u64,
     subject: Subject,
     /// The query or the transaction that is in flight.
     request: Option<RequestId>,
@@ -91,21 +97,32 @@ fn find_created(effect: &Effect, index: usize) -> Option<DelegationNumber> {
     is_new.then_some(assignment.number)
 }
 
+fn is_in_validity(height: Height, valid_until_height: Height) -> bool {
+    (valid_until_height.saturating_sub(LONG_VALIDITY_BLOCKS)..=valid_until_height).contains(&height)
+}
+
 impl Orphans {
     pub fn is_empty(&self) -> bool {
         self.orphans.is_empty()
     }
 
     pub fn add_delegation(&mut self, now: Time, key: &Arc<SigningKey>, number: DelegationNumber) {
-        self.add_subject(now, key, "", Subject::Delegation(number));
+        self.add_subject(now, key, ("", 0), Subject::Delegation(number));
     }
 
-    fn add_subject(&mut self, now: Time, key: &Arc<SigningKey>, name: &str, subject: Subject) {
+    fn add_subject(
+        &mut self,
+        now: Time,
+        key: &Arc<SigningKey>,
+        (name, duration_blocks): (&str, u64),
+        subject: Subject,
+    ) {
         let (key, poll_at) = (key.clone(), now + REPETITION_TIME);
         let report_at = poll_at;
         self.orphans.push(Orphan {
             key,
             name: name.to_owned(),
+            duration_blocks,
             subject,
             request: None,
             poll_at,
@@ -136,7 +153,8 @@ impl Orphans {
                 _ => None,
             };
             let DelegateRequest { key, delegate, .. } = request;
-            subject.inspect(|&subject| self.add_subject(now, key, &delegate.name, subject));
+            let terms = (&*delegate.name, delegate.duration_blocks);
+            subject.inspect(|&subject| self.add_subject(now, key, terms, subject));
         }
     }
 
@@ -222,7 +240,15 @@ impl Orphans {
                 !principals.is_empty()
             }
             Ok(Reply::Answer(_, Answer::Delegations(infos))) => {
-                matches!(&infos[..], [Some(info)] if !is_claimed && orphan.handle_info(context, info))
+                match (&infos[..], orphan.subject) {
+                    ([Some(info)], _) => !is_claimed && orphan.handle_info(context, info),
+                    // The ledger no longer retains the first delegation.
+                    (_, Subject::Origin { fallback: Some(number), .. }) => {
+                        orphan.subject = Subject::Delegation(number);
+                        true
+                    }
+                    _ => false,
+                }
             }
             Err(Error::Refused(leasehold_protocol::Error::Unauthorized(_))) => false,
             _ => true,
@@ -256,15 +282,19 @@ impl Orphan {
     fn handle_info(&mut self, context: &mut Context, info: &DelegationInfo) -> bool {
         match self.subject {
             Subject::Name { valid_until_height, .. } => {
-                self.subject =
-                    Subject::Origin { number: info.assignment.origin, valid_until_height };
+                let start_height = info.terms.end_height.saturating_sub(self.duration_blocks);
+                let fallback = is_in_validity(start_height, valid_until_height)
+                    .then_some(info.assignment.number);
+                self.subject = Subject::Origin {
+                    number: info.assignment.origin,
+                    valid_until_height,
+                    fallback,
+                };
                 return true;
             }
-            Subject::Origin { number, valid_until_height } => {
+            Subject::Origin { number, valid_until_height, .. } => {
                 self.subject = Subject::Delegation(number);
-                let start_height = info.assignment.start_height;
-                return (start_height..=start_height + LONG_VALIDITY_BLOCKS)
-                    .contains(&valid_until_height);
+                return is_in_validity(info.assignment.start_height, valid_until_height);
             }
             _ => {}
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use leasehold_client_core::{Credential, HandleId, HandleOptions, Target};
 use leasehold_protocol::limits::{BLOCK_TIME, RECEIPT_RETENTION_BLOCKS};
 use leasehold_protocol::{
-    Body, Continuation, Delegate, DelegationNumber, Effect, End, EndReason, Height, Receipt,
-    Sequence, UnreachableReport,
+    Assignment, Body, Continuation, Delegate, DelegationNumber, Effect, End, EndReason, Height,
+    Receipt, Sequence, UnreachableReport,
 };
 
 use crate::fixture::Fixture;
@@ -153,6 +153,25 @@ fn finds_its_delegation_by_name_after_the_receipt_has_expired() {
         fixture.now += BLOCK_TIME * RECEIPT_RETENTION_BLOCKS as u32;
         let bodies = confirm_bodies(&mut fixture, 10 * SECOND);
         assert_eq!(bodies.contains(&create_report(1)), is_created, "{bodies:?}");
+    }
+}
+
+#[test]
+fn reports_a_moved_orphan_whose_first_delegation_is_no_longer_retained() {
+    for (is_retained, is_created) in [(true, true), (false, true), (false, false)] {
+        let mut fixture = cancel_delegate(Step::Lost, true);
+        fixture.receipt = None;
+        let Assignment { origin, start_height, .. } = fixture.delegations[&1].assignment;
+        let start_height = if is_created { start_height } else { Height(200) };
+        let successor = Assignment { origin, ..create_delegation(&mut fixture, 2, 2) };
+        let info = fixture.delegations.get_mut(&2).unwrap();
+        info.assignment = successor;
+        info.terms.end_height = start_height + Delegate::default().duration_blocks;
+        end_delegation(&mut fixture, 1, EndReason::Moved, Continuation::Successor(successor));
+        fixture.delegations.retain(|&number, _| is_retained || number != 1);
+        fixture.now += BLOCK_TIME * RECEIPT_RETENTION_BLOCKS as u32;
+        let bodies = confirm_bodies(&mut fixture, 10 * SECOND);
+        assert_eq!(bodies.contains(&create_report(2)), is_created, "is_retained {is_retained}");
     }
 }
 
