@@ -6,3 +6,4 @@
 - **What does not work.** Always lowering the height would give most watches a block from before the call. So another client's write can still overtake a read that takes under 200 ms; passing an awaited `getHeight()` excludes that.
 - **Test.** `watch_starts.rs` of the core's tests, `sdks/watch-misses-write-after-call`.
 - **Cost.** A write directly after `watch` waits for one read. After a slow start, a watch can begin before the call.
+- **Open.** `prompt_answer_excludes_a_block_that_followed_the_call` is expected to fail.

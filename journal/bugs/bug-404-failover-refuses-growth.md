@@ -6,3 +6,4 @@
 - **Rejected.** Dividing the claim among the new primaries: one of them can have all of the growth, and confirm last.
 - **Tests.** `failover_refuses_no_growth_far_below_a_limit` for both versions, and `inherited_claim_counts_once_until_its_last_target_is_released`.
 - **Cost.** An owner's own 512 KiB on an executor shrink from a quarter of the previous number of owners and executors on. The shared pool is unchanged.
+- **Open.** An executor answers `quota_exceeded` to a burst above its allowance, even at a third of the limit, because it does not know the usage. `quotas/burst-gets-quota-error-below-limit` is expected to fail.

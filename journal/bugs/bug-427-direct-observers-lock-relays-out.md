@@ -6,3 +6,4 @@
 - **Rejected.** Recognizing relays: they have no key, and asking for client certificates makes browsers prompt for one.
 - **Test.** `admits_a_relay_although_another_host_has_all_channels_of_its_token`.
 - **Cost.** At the limit, a host with several observers can lose one.
+- **Open.** `admits_a_relay_although_each_channel_of_its_token_has_another_host` is expected to fail.

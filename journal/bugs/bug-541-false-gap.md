@@ -6,3 +6,4 @@
 - **What failed.** The first fix ended with `unavailable` at the timeout. A consumer then never started again while an archive was down, which the cases of bug 399 need. A `Gap` does not say whether the history was lost for all archives, so an outage longer than the timeout still gives a false `gap`.
 - **Test.** `waits_for_a_silent_archive_before_it_reports_a_gap`, `history/feed-reports-gap-of-retained-height`.
 - **Cost.** While a listed archive is down, a real gap is reported after the timeout.
+- **Open.** `history/long-archive-outage-causes-false-gap` is expected to fail.

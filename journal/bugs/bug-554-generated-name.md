@@ -5,3 +5,4 @@
 - **Fix.** An `outcome_unknown` has the `--name` with which a repetition finds the delegation.
 - **Rejected.** Abandoning the match, as the SDKs do, would keep the command running for up to 60 s after its timeout. Without a repetition, the refund comes at the match's end.
 - **Test.** `sdks/delegate-command-omits-generated-name`, and `sdks/timed-out-delegate-command-keeps-fee`, which depends on timing.
+- **Open.** `sdks/unrepeated-delegate-command-keeps-fee` is expected to fail.

@@ -239,6 +239,30 @@ fn keeps_a_history_with_a_corrupt_index_until_it_has_a_whole_copy() {
 }
 
 #[test]
+#[should_panic(expected = "bug 386")]
+fn an_only_archive_keeps_its_intact_changes_although_its_index_is_unreadable() {
+    let chain = build_chain(60);
+    let [intact_count, corrupt_count] = [false, true].map(|is_corrupt| {
+        // A new history has its first view in a table.
+        let [node] = start_nodes(|_| {});
+        node.send_blocks(&chain[40..50]);
+        node.wait_for_height(50);
+        let directory = node.stop_archiver();
+        if is_corrupt {
+            let table = &list_files(&directory.path().join("history/index/keyspaces/1/tables"))[0];
+            let byte_count = fs::metadata(table).unwrap().len() as usize;
+            (0..byte_count).step_by(50).for_each(|offset| flip_bit(table, offset));
+        }
+        let [node] = start_nodes_in([directory], Height(50), &Arc::default(), |_| {});
+        node.send_blocks(&chain[50..]);
+        node.wait_for_height(60);
+        node.read_changes(Height(40)).map(|blocks| blocks.len())
+    });
+    assert_eq!(intact_count, Ok(20));
+    assert_eq!(corrupt_count, Ok(20), "bug 386");
+}
+
+#[test]
 fn no_old_or_empty_disk_continues_the_heights_of_a_later_start() {
     let (chain, registry) = (build_chain(180), Arc::default());
     let run_node = |directory, blocks: std::ops::Range<usize>, ledger_height| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use leasehold_client_core::{Reply, RequestOptions};
+use leasehold_protocol::limits::BLOCK_TIME;
 use leasehold_protocol::{Body, Height};
 
 use crate::fixture::{Fixture, STEP};
@@ -45,4 +46,25 @@ fn late_answer_gives_the_height_of_the_call_and_delays_no_submission() {
     fixture.advance_time(14 * STEP);
     let height = poll_start(&mut fixture).unwrap();
     assert!((call_height - 1..=call_height).contains(&height), "{height}, {call_height}");
+}
+
+#[test]
+#[should_panic(expected = "bug 402")]
+fn prompt_answer_excludes_a_block_that_followed_the_call() {
+    // The second call precedes a block by one step. Another client's write can be in that block.
+    let [early_call, late_call] = [STEP, BLOCK_TIME - STEP].map(|call_delay| {
+        let mut fixture = Fixture::new();
+        let next_height = fixture.get_height() + 1;
+        while fixture.get_height() < next_height {
+            fixture.advance_time(STEP);
+        }
+        fixture.advance_time(call_delay);
+        fixture.answer_delay = 3 * STEP;
+        fixture.core.query_watch_start(fixture.now, RequestOptions::default());
+        fixture.exchange_messages();
+        fixture.advance_time(3 * STEP);
+        (poll_start(&mut fixture).unwrap(), next_height)
+    });
+    assert_eq!(early_call.0, early_call.1);
+    assert_eq!(late_call.0, late_call.1, "bug 402");
 }

@@ -281,6 +281,25 @@ fn admits_a_relay_although_another_host_has_all_channels_of_its_token() {
 }
 
 #[test]
+#[should_panic(expected = "bug 427")]
+fn admits_a_relay_although_each_channel_of_its_token_has_another_host() {
+    let [is_admitted_below_limit, is_admitted_at_limit] = [767, 768].map(|host_count| {
+        let mut fixture = Fixture::new();
+        let assignment = fixture.delegate("m", 1);
+        let access = Access::Observer { origin: assignment.origin };
+        let token = sign_token(&get_owner_key(), access, Height(1000));
+        let open = Open { token, writer: None, ..create_open(assignment) };
+        for host_id in 1..=host_count {
+            let (observer, _) = fixture.open_channel(open.clone()).unwrap();
+            fixture.engine.set_connection_host(observer.connection, host_id);
+        }
+        fixture.open_channel(open).is_ok()
+    });
+    assert!(is_admitted_below_limit);
+    assert!(is_admitted_at_limit, "bug 427");
+}
+
+#[test]
 fn opens_no_channel_for_a_delayed_token() {
     let mut fixture = Fixture::new();
     let assignment = fixture.delegate("m", 1);
