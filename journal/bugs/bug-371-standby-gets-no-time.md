@@ -5,4 +5,4 @@
 - **Fix.** A principal's revoke gives the standby [9 blocks of its own](../revoke-budget.md#the-standbys-own-time). In an automatic revoke, the last useful handover needs only 2 blocks of evidence,
   a later one still happens so that the standby holds the recovery, and three refusals hand over at once (seed 41010362 of `87d9b86c`).
 - **Tests.** `crates/executor/tests/engine/hand_backs.rs`, and `extends_the_revoke_of_a_delegation_with_a_standby_as_far_as_15_s_allow`.
-- **What remains.** An overload that lasts from the promotion to the deadline still costs the match, because P4 allows no longer wait (seed 50000268 of `64237026`; `returns_a_revoked_match_whose_standby_takes_over_during_an_overload` scripts it).
+- **Second fix.** An overload from the promotion to the deadline still cost the match (seeds 50000268, 50007916 and 50016744). The revert of an owner's revoke is now [recoverable](bug-61-slow-disks-delay-revert.md#a-revokes-revert-is-recoverable): `returns_a_revoked_match_whose_standby_takes_over_during_an_overload`.

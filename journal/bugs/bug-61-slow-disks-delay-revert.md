@@ -76,3 +76,11 @@ and the cases `revokes/slow-blocks-delay-owners-revoke` (8.8 s) and `revokes/slo
 
 That left an executor that its clients had lost and that could not commit either (19.7 s with syncs of 4 s), and repeated elections.
 [One time budget](../revoke-budget.md) replaced these rules, and lists what is still open.
+
+## A revoke's revert is recoverable
+
+- **Cause of the rollbacks.** The deadline of an owner's revoke made the revert final, although a live executor had the state and nobody had used the records.
+- **Fix.** From block version 7 (`recovers_revoked_delegations`), only a reclaim or a withdrawn permission does. A revoke closes no recovery, because every SDK repeats it. It makes the recovery return the records. [Bug 574](bug-574-standby-discards-reverted-member.md) adds the standby as a holder.
+- **Tests.** `revoke_is_recoverable_and_its_recovery_returns_the_records`, `revoke_leaves_a_recovery_open_and_prevents_its_successor`, `sim/tests/revokes.rs`, and `revokes/slowdown-reverts-protected-match-of-cut-clients`. Where slow blocks end a revoke before its TTL, the simulator and that case require a recovery instead of a hand-back. The checks of recoveries now cover owners' revokes too.
+- **Cost.** The records are writable as early as before, but a handle's `revoke` waits for the recovery's decision. That takes `recovery_timeout` if the executor is dead, and a minute if it renews but cannot upload. `close` ends the wait.
+- **What remains.** If the final checkpoint misses the deadline and someone then writes, resumes or closes, the match rolls back. The checkpoint would overwrite that write, and P4 forbids a later unlock.

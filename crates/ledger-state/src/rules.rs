@@ -76,6 +76,9 @@ define_rules! {
     offers_recoveries: Six,
     recovers_forbidden_credits: Seven,
     keeps_expired_primaries: Seven,
+    recovers_revoked_delegations: Seven,
+    recovers_through_standbys: Seven,
+    accepts_detachment_by_standby: Seven,
 
     // Revokes
     refuses_failed_single_requests: Five,

@@ -1,8 +1,8 @@
 //! Recovery: a reverted delegation's last executor commits what it had applied, under a new number.
 //!
-//! 1. A lease's expiry, or the deadline of an executor's own revoke, unlocks the records, and leaves
+//! 1. A lease's expiry, or the deadline of a revoke, unlocks the records, and leaves
 //!    the delegation [`Recoverable`](crate::Continuation::Recoverable) by its *holder*: the process
-//!    that was its last primary on the ledger, or the last that can have served.
+//!    that was its last primary on the ledger, the last that can have served, or its group's next.
 //! 2. The feed of the holder's live lease announces a [`RecoveryOffer`].
 //! 3. The holder sends one final checkpoint under the offered number, or declines.
 //! 4. That checkpoint starts and ends the successor, unless anything has closed the recovery.

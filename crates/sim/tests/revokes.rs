@@ -36,22 +36,7 @@ fn returns_a_revoked_match_through_its_standby_if_the_primarys_link_is_slow() {
 
 #[test]
 fn returns_a_revoked_match_through_its_standby_if_the_primary_has_lost_the_ledger() {
-    let [faster_syncs @ .., ledger] = list_slow_syncs();
-    let primary = PrimaryFault::CutFromLedger;
-    check_scenarios(&faster_syncs, primary, false, "executor.promoted");
-    // The next test has seed 0.
-    for seed in 1..3 {
-        run_revoke_scenario(seed, RevokeScenario { ledger, primary, is_automatic: false });
-    }
-}
-
-/// An expected failure of bug 61, in 1 seed of 48. The promotion and the revoke share a block, and
-/// the next one reverts the match.
-#[test]
-#[should_panic(expected = "P5: healthy executor-10 does not return revoked delegation")]
-fn returns_a_revoked_match_whose_standby_is_promoted_amid_blocks_of_4_s() {
-    let (ledger, primary) = (list_slow_syncs()[3], PrimaryFault::CutFromLedger);
-    run_revoke_scenario(0, RevokeScenario { ledger, primary, is_automatic: false });
+    check_scenarios(&list_slow_syncs(), PrimaryFault::CutFromLedger, false, "executor.promoted");
 }
 
 /// Bug 341.
@@ -91,13 +76,15 @@ fn find_open_failure(scenario: RevokeScenario, promise: &str) {
     }
 }
 
-/// An expected failure. A checkpoint that has missed its seal delays the final one by two blocks.
+/// Bug 61. A checkpoint that has missed its seal delays the final one by two blocks. The
+/// checker then requires a recovery.
 #[test]
-#[should_panic(expected = "bug 61")]
 fn returns_a_revoked_match_whose_primary_fails_amid_blocks_of_4400_ms() {
     let ledger = LedgerFault::SlowSyncs(Duration::from_millis(4400));
     let primary = PrimaryFault::LateKill(Duration::from_millis(4500));
-    find_open_failure(RevokeScenario { ledger, primary, is_automatic: false }, "P6");
+    for seed in 0..30 {
+        run_revoke_scenario(seed, RevokeScenario { ledger, primary, is_automatic: false });
+    }
 }
 
 /// An expected failure. Each leader seals one block, so the standby is asked late.

@@ -11,6 +11,10 @@ use crate::{AddressScope, HandleId, SortedMap};
 
 /// Long enough for the stall to be noticed, and for a new connection to fail too.
 const UNREACHABLE_DELAY: Duration = Duration::from_secs(3);
+/// Covers a distant client's lookup, its handshakes and its open, before the executor first serves it.
+const SETUP_ROUND_TRIPS: u32 = 7;
+/// Leaves a revoke its TTL within the 15 s.
+const MAX_SETUP_TIME: Duration = Duration::from_secs(7);
 /// The client must have reached the ledger throughout this much of the silence. Otherwise the
 /// client itself was cut off, and its executor connection gets time to recover.
 const MIN_LEDGER_CONTACT: Duration = Duration::from_millis(1200);
@@ -63,6 +67,9 @@ pub(crate) struct Lease {
     is_polling: bool,
     /// The least height of the next query.
     query_height: Height,
+    /// The duration of the fastest query, at most `MAX_SETUP_TIME`.
+    round_trip: Duration,
+    first_use_time: Time,
     service_time: Time,
     use_time: Time,
     avoided_until: Time,
@@ -80,6 +87,8 @@ impl Lease {
             query_time: now,
             is_polling: false,
             query_height: Height::ZERO,
+            round_trip: MAX_SETUP_TIME,
+            first_use_time: now,
             service_time: now,
             use_time: now,
             avoided_until: Time::ZERO,
@@ -159,6 +168,10 @@ impl Lease {
         self.is_querying = false;
         let Some((height, info)) = answer else { return SortedMap::default() };
         self.query_height = height + 1;
+        // While polling, this may be the answer to an earlier query.
+        if !self.is_polling {
+            self.round_trip = self.round_trip.min(now - self.query_time);
+        }
         match info {
             Some(info) => {
                 let address = scope.choose_address(&info.address, &info.public_address);
@@ -199,10 +212,12 @@ impl Lease {
                 && silence.postponed_until.is_none_or(|time| now >= time)
                 && silence.last_answer_time - silence.first_answer_time >= MIN_LEDGER_CONTACT
         });
+        let is_connecting = self.service_time == self.first_use_time
+            && now - self.first_use_time < MAX_SETUP_TIME.min(self.round_trip * SETUP_ROUND_TRIPS);
         self.reachability = match silence {
             _ if self.reachability == Reachability::Ended => Reachability::Ended,
             Some(silence) if silence.has_slow_blocks() => Reachability::Suspected,
-            Some(silence) if self.renewal_height > silence.first_height => {
+            Some(silence) if self.renewal_height > silence.first_height && !is_connecting => {
                 Reachability::Unreachable
             }
             _ => Reachability::Undetermined,

@@ -158,6 +158,27 @@ fn reports_only_a_silent_executor_that_renews_while_the_client_is_running() {
     assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
 }
 
+/// Bug 571.
+#[test]
+fn gives_its_first_connection_more_time_if_the_round_trip_is_long() {
+    for (delay_ms, expected_s) in [(0, 3..5), (1000, 7..10)] {
+        let mut fixture = Fixture::new();
+        (fixture.is_executor_silent, fixture.answer_delay) =
+            (true, Duration::from_millis(delay_ms));
+        let start_time = fixture.now;
+        let target = Target::Exact(create_delegation(&mut fixture, 1, 1).number);
+        let credential = Credential::Owner(fixture.key.clone());
+        fixture.core.open_handle(fixture.now, target, credential, HandleOptions::default());
+        while take_bodies(&mut fixture).is_empty()
+            && fixture.now - start_time < Duration::from_secs(10)
+        {
+            fixture.advance_time(Duration::from_millis(100));
+        }
+        let elapsed = fixture.now - start_time;
+        assert!(expected_s.contains(&elapsed.as_secs()), "{delay_ms} ms: {elapsed:?}");
+    }
+}
+
 #[test]
 fn reports_a_silent_executor_although_every_ledger_answer_is_late() {
     let (mut fixture, _) = open_handles(1, 0, false);

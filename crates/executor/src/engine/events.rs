@@ -368,6 +368,7 @@ impl Engine {
                 self.finish_recording(number, now);
                 match end.continuation {
                     Continuation::Recoverable => {
+                        self.recoveries.record_revert(number);
                         self.retain_delegation(number, &CloseReason::Ended(end), now)
                     }
                     _ => drop(self.remove_delegation(number, &CloseReason::Ended(end))),

@@ -274,8 +274,10 @@ impl Engine {
             self.start_promoted((lease, height), member, states.remove(&member.notice.number), now);
         }
         // The others have ended, and the primary may have failed before it reported that.
-        let recorders = states.into_values().filter_map(|mut ended| ended.take_recorder());
-        self.channels.ended_recorders.extend(recorders);
+        for mut ended in states.into_values() {
+            self.channels.ended_recorders.extend(ended.take_recorder());
+            self.recoveries.retain_member(Some((info.id, info.term)), ended);
+        }
         self.update_standby(now, |standby, context| {
             standby.groups.remove_unadopted(context, info.id)
         });

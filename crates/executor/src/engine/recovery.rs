@@ -5,7 +5,7 @@
 //! a promoted one does, and its one checkpoint is final. A delegation that reverted before this
 //! executor had loaded it has no state besides that base, and is recovered from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leasehold_protocol::limits::{FEED_RETENTION_BLOCKS, ITEMS_PER_WRITE};
 use leasehold_protocol::wire::CloseReason;
@@ -39,10 +39,18 @@ struct RetainedState {
     blocks_without_offer: u64,
 }
 
+impl RetainedState {
+    fn from_replica(term: PrimaryTerm, ReplicaMember { state, timer, .. }: ReplicaMember) -> Self {
+        Self { term, state, timer, failure: None, program_error: None, blocks_without_offer: 0 }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Recoveries {
     /// By the number of the reverted delegation.
     retained: FxHashMap<DelegationNumber, RetainedState>,
+    /// The recoverable ends in the present block. A promotion is preceded by those of its group.
+    reverted_numbers: BTreeSet<DelegationNumber>,
     /// The present block has an offer, so the ledger may have more.
     has_new_offer: bool,
     /// The reserved numbers that the feed has yet to close, with the height of their next decline.
@@ -77,6 +85,18 @@ impl Recoveries {
     pub fn remove_offer(&mut self, number: DelegationNumber) {
         self.declined.remove(&number);
         self.loading.remove(&number);
+    }
+
+    pub fn record_revert(&mut self, number: DelegationNumber) {
+        self.reverted_numbers.insert(number);
+    }
+
+    /// Takes a member that ended before the promotion to `term`. Keeps it if it is recoverable.
+    pub fn retain_member(&mut self, term: PrimaryTerm, member: ReplicaMember) {
+        let number = member.state.assignment.number;
+        if self.reverted_numbers.contains(&number) {
+            self.retained.insert(number, RetainedState::from_replica(term, member));
+        }
     }
 
     pub fn record_attempt(&mut self, number: DelegationNumber) {
@@ -130,17 +150,8 @@ impl Engine {
         self.recoveries.declined.clear();
         self.recoveries.loading.clear();
         for (term, members) in self.standby.replicas.take_members() {
-            for (number, ReplicaMember { state, timer, .. }) in members {
-                let (failure, program_error) = (None, None);
-                let retained = RetainedState {
-                    term,
-                    state,
-                    timer,
-                    failure,
-                    program_error,
-                    blocks_without_offer: 0,
-                };
-                self.recoveries.retained.insert(number, retained);
+            for (number, member) in members {
+                self.recoveries.retained.insert(number, RetainedState::from_replica(term, member));
             }
         }
     }
@@ -225,6 +236,7 @@ impl Engine {
 
     /// Follows each block.
     pub(super) fn discard_unoffered(&mut self) {
+        self.recoveries.reverted_numbers.clear();
         if !std::mem::take(&mut self.recoveries.has_new_offer) {
             self.recoveries.retained.retain(|_, retained| {
                 retained.blocks_without_offer += 1;

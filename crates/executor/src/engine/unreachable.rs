@@ -31,6 +31,9 @@ const MAX_MASS_REVOKE_DELAY: Duration = Duration::from_secs(2);
 /// once, and the revoke only at the seal.
 const FINAL_CHECKPOINT_DELAY: Duration = Duration::from_millis(150);
 
+/// A client that has reported this executor pings only after a heartbeat on its new connection.
+const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(1500);
+
 struct Report {
     expires_at: Time,
     /// The end of the wait for the delegation's move, or for its last revoke.
@@ -40,12 +43,30 @@ struct Report {
     is_move_requested: bool,
     /// When its revoke was first requested.
     revoke_time: Option<Time>,
+    /// The end of its one wait for the first ping of a writer that has reopened.
+    ping_deadline: Option<Time>,
 }
 
 impl Report {
     fn is_retry_due(&self, height: Height, now: Time) -> bool {
         let skipped_blocks = if now >= self.retry_at { REVOKE_RETRY_BLOCKS / 2 } else { 0 };
         height + skipped_blocks >= self.retry_height
+    }
+
+    /// It waits once, because a faulty path may pass the open of each new connection and no more.
+    fn poll_ping_wait(&mut self, delegation: &Delegation, channels: &Channels, now: Time) -> bool {
+        let open_time = channels.iterate_writers(delegation).filter_map(|it| it.open_time).max();
+        let deadline = open_time.map(|time| time + FIRST_PING_TIMEOUT).filter(|&time| now < time);
+        self.ping_deadline = self.ping_deadline.or(deadline);
+        self.ping_deadline.is_some_and(|time| now < time)
+    }
+
+    /// Whether the last writer has released its slot since the report. One that is cut off repeats it.
+    fn is_obsolete(&self, delegation: &Delegation, channels: &Channels) -> bool {
+        self.expires_at <= delegation.release_time + UNREACHABLE_REPORT_LIFETIME
+            && !self.is_move_requested
+            && self.revoke_time.is_none()
+            && channels.iterate_writers(delegation).next().is_none()
     }
 }
 
@@ -67,6 +88,7 @@ impl UnreachableReports {
             retry_at: Time::ZERO,
             is_move_requested: false,
             revoke_time: None,
+            ping_deadline: None,
         };
         self.reports.entry(number).or_insert(report).expires_at = Time::MAX;
     }
@@ -146,7 +168,11 @@ impl UnreachableReports {
                     }
                 }
             }
-            if let Some(index) = delegations.find_index(number)
+            let index = delegations.find_index(number);
+            if index.is_some_and(|index| report.is_obsolete(&delegations[index], channels)) {
+                return false;
+            }
+            if let Some(index) = index
                 && let delegation = &delegations[index]
                 && let contact_time = channels.get_writer_contact_time(delegation)
                 && (report.is_retry_due(height, now)
@@ -156,6 +182,7 @@ impl UnreachableReports {
                 && (silence >= WRITER_SILENCE_TIMEOUT + MAX_MASS_REVOKE_DELAY
                     || !delayed_owners.contains(&delegation.owner)
                     || prefers_move(delegation, contact_time))
+                && !(permits_move && report.poll_ping_wait(delegation, channels, now))
             {
                 report.retry_height = height + REVOKE_RETRY_BLOCKS;
                 report.retry_at = now + BLOCK_TIME * REVOKE_RETRY_BLOCKS as u32;

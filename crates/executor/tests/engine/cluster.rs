@@ -150,7 +150,11 @@ impl Cluster {
 
     /// Includes a change of the delegation's group in the next block, as if `executor` had sent it.
     pub fn change_group(&mut self, executor: usize, assignment: Assignment, action: GroupAction) {
-        let GroupInfo { id: group, epoch, .. } = self.get_group(assignment);
+        self.submit_change(executor, self.get_group(assignment), action);
+    }
+
+    pub fn submit_change(&mut self, executor: usize, info: GroupInfo, action: GroupAction) {
+        let GroupInfo { id: group, epoch, .. } = info;
         let lease = self.executors[executor].get_lease().unwrap();
         let transaction = Transaction {
             chain_id: CHAIN_ID,

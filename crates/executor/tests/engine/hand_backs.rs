@@ -239,9 +239,8 @@ fn starts_small_packets_after_a_lost_echo() {
     }
 }
 
-/// An expected failure. Nobody uses the records, so the standby could still commit its state.
+/// Bug 371. Nobody uses the records, so the standby can still commit its state.
 #[test]
-#[should_panic(expected = "bug 371")]
 fn returns_a_revoked_match_whose_standby_takes_over_during_an_overload() {
     let (mut cluster, _) = revoke_match(b"last");
     cluster.executors[STANDBY].credit = 0;
@@ -265,4 +264,70 @@ fn detaches_no_leaving_standby_that_is_asked_to_take_over() {
     cluster.executors[STANDBY].engine.start_drain();
     cluster.run_blocks(1);
     assert_returned(&mut cluster, assignment, b"applied", "bug 437");
+}
+
+/// Returns a revoked match that has just reverted. Its primary has not learned that.
+fn revert_behind_primary() -> (Cluster, GroupInfo) {
+    let (mut cluster, assignment) = revoke_match(b"last");
+    let group = cluster.get_group(assignment);
+    cluster.executors[STANDBY].drops_relays = true;
+    cluster.executors[STANDBY].credit = 0;
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + STANDBY_EXTENSION_BLOCKS - 1);
+    cluster.executors[PRIMARY].drops_responses = true;
+    cluster.run_blocks(1);
+    let info = cluster.executors[STANDBY].get_info(assignment);
+    assert_eq!((info.assignment, info.end.unwrap().is_reverted), (assignment, true));
+    (cluster, group)
+}
+
+/// Bug 61.
+#[test]
+fn standby_recovers_a_match_that_reverted_before_its_promotion() {
+    let (mut cluster, _) = revert_behind_primary();
+    cluster.kill_executor(PRIMARY);
+    (cluster.executors[STANDBY].drops_relays, cluster.executors[STANDBY].credit) = (false, 400);
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + 10);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]));
+}
+
+/// Bug 574. The old primary learns of the switch from its standby, and keeps no state for an offer.
+#[test]
+fn recovers_a_match_whose_group_switches_before_its_primary_learns_of_the_revert() {
+    let (mut cluster, group) = revert_behind_primary();
+    cluster.submit_change(STANDBY, group, GroupAction::Switch);
+    cluster.run_blocks(1);
+    cluster.executors[PRIMARY].drops_responses = false;
+    for executor in &mut cluster.executors {
+        (executor.drops_relays, executor.credit) = (false, 400);
+    }
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + 10);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]));
+}
+
+/// An expected failure. P4 unlocks the records, and the recovery must not overwrite their new state.
+#[test]
+#[should_panic(expected = "bug 61")]
+fn keeps_the_transactions_of_a_revoked_match_that_is_resumed_before_its_recovery() {
+    let (mut cluster, assignment) = revoke_match(b"last");
+    cluster.executors[STANDBY].credit = 0;
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + STANDBY_EXTENSION_BLOCKS + 1);
+    let (delegations, placement, program_change) =
+        (vec![assignment.number], Placement::default(), Default::default());
+    cluster.submit(Body::Resume { delegations, placement, program_change });
+    cluster.executors.iter_mut().for_each(|executor| executor.credit = 400);
+    cluster.run_blocks(10);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]), "bug 61");
+}
+
+/// An expected failure. The handover is a promotion, so the healthy primary discards its state.
+#[test]
+#[should_panic(expected = "bug 570")]
+fn returns_a_revoked_match_whose_standby_dies_as_it_takes_over_during_an_overload() {
+    let (mut cluster, assignment) = revoke_match(b"last");
+    cluster.kill_executor(STANDBY);
+    // Its request was on its way.
+    cluster.change_group(STANDBY, assignment, GroupAction::Promote);
+    cluster.executors[PRIMARY].credit = 400;
+    cluster.run_blocks(3 * DEFAULT_LEASE_TTL_BLOCKS);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]), "bug 570");
 }

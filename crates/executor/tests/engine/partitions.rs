@@ -197,6 +197,43 @@ fn hands_a_group_to_its_standby_when_no_writer_reaches_the_primary() {
     assert_survives(&mut cluster, assignment);
 }
 
+/// Bug 570.
+#[test]
+fn keeps_the_state_if_the_standby_fails_during_a_handover() {
+    let (mut cluster, assignment, writer, _) = start_unsaved_match(2);
+    let id = cluster.get_group(assignment).id;
+    let (group, _) = cluster.await_change(assignment, |cluster, elapsed| {
+        cluster.run_writer(&writer, id, elapsed, &[STANDBY]);
+        // It never learns of the block that includes its request.
+        cluster.executors[STANDBY].holds_feed = true;
+    });
+    assert_eq!(cluster.find_executor(group.primary), STANDBY);
+    cluster.kill_executor(STANDBY);
+    assert_survives(&mut cluster, assignment);
+}
+
+/// Bug 570.
+#[test]
+fn waits_for_a_distant_writer_to_answer_a_probe() {
+    let (mut cluster, assignment, writer, _) = start_unsaved_match(2);
+    let claim = SlotClaim { slot: 1, ..create_claim(1, 1) };
+    let open = Open { writer: Some(claim), ..create_open(assignment) };
+    let distant = cluster.open_channel(PRIMARY, open).unwrap().0;
+    cluster.advance_time(Duration::from_millis(400));
+    cluster.executors[PRIMARY].send_requests(distant.connection, &[ExecutorRequest::Ping]);
+    cluster.run_blocks(1);
+    let group = cluster.get_group(assignment);
+    for elapsed in (0..280).map(|step| STEP * step) {
+        cluster.run_writer(&writer, group.id, elapsed, &[STANDBY]);
+        if elapsed == Duration::from_millis(1300) {
+            cluster.run_writer(&distant, group.id, elapsed, &[PRIMARY]);
+        }
+        cluster.advance_time(STEP);
+    }
+    cluster.run_blocks(2);
+    assert_eq!(cluster.get_group(assignment), group);
+}
+
 #[test]
 fn ignores_reports_of_silence_without_the_report_key() {
     let (mut cluster, assignment, writer, _) = start_unsaved_match(2);

@@ -28,6 +28,8 @@ fn reverts_only_the_members_of_a_group_that_it_inherits_without_a_replica() {
     cluster.apply_put(PRIMARY, &mut writer, b"lost");
     cluster.corrupt_replicas(STANDBY);
     cluster.kill_executor(PRIMARY);
+    // The promotion precedes the standby's request to be detached.
+    cluster.change_group(STANDBY, assignment, GroupAction::Promote);
     for _ in 0..37 {
         cluster.run_blocks(1);
         let info = cluster.executors[0].get_info(assignment);
@@ -37,6 +39,19 @@ fn reverts_only_the_members_of_a_group_that_it_inherits_without_a_replica() {
     assert!(cluster.executors[0].get_info(assignment).end.unwrap().is_reverted);
     assert_eq!(cluster.executors[0].get_info(other).end, None);
     assert_eq!(cluster.executors[STANDBY].get_lease(), Some(other.lease));
+}
+
+/// Bug 573.
+#[test]
+fn detaches_itself_with_a_corrupt_replica_so_that_the_primary_recovers() {
+    let (mut cluster, _, mut writer) = start_match(2);
+    cluster.apply_put(PRIMARY, &mut writer, b"acknowledged");
+    cluster.executors[PRIMARY].is_partitioned = true;
+    cluster.corrupt_replicas(STANDBY);
+    cluster.run_blocks(20);
+    cluster.executors[PRIMARY].is_partitioned = false;
+    cluster.run_blocks(20);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"acknowledged"[..]));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::wire::Open;
+use leasehold_protocol::wire::{ExecutorRequest, Open};
 use leasehold_protocol::*;
 
 use crate::checkpoints::{create_value, get_end_reason};
@@ -294,5 +294,44 @@ fn returns_an_owners_revoked_delegations_ahead_of_other_checkpoints() {
     fixture.run_blocks(20);
     for assignment in revoked {
         assert_eq!(get_end_reason(&fixture, assignment), Some((EndReason::Revoked, false)));
+    }
+}
+
+/// Bug 572.
+#[test]
+fn drops_a_report_when_the_last_writer_releases_its_slot() {
+    let mut fixture = Fixture::new();
+    let game = Match::start(&mut fixture, "m");
+    fixture.submit(create_report(game.assignment)).unwrap();
+    fixture.run_blocks(1);
+    game.send_ping(&mut fixture);
+    fixture.send_requests(game.writer.connection, &[ExecutorRequest::Release { channel: 0 }]);
+    fixture.run_blocks(25);
+    assert_eq!(get_end_reason(&fixture, game.assignment), None);
+    fixture.submit(create_report(game.assignment)).unwrap();
+    fixture.run_blocks(5);
+    assert_eq!(get_end_reason(&fixture, game.assignment), Some((EndReason::Revoked, false)));
+}
+
+/// Bug 438, as in seed 50019646 of the simulator on `e22e18dc`.
+#[test]
+fn waits_once_for_the_first_ping_of_a_writer_that_has_reopened() {
+    for sends_ping in [true, false] {
+        let mut fixture = Fixture::new();
+        let mut game = Match::start(&mut fixture, "m");
+        game.send_ping(&mut fixture);
+        fixture.submit(create_report(game.assignment)).unwrap();
+        fixture.run_blocks(8);
+        for attempt in 2..5 {
+            let claim = create_claim(1, attempt);
+            let open = Open { writer: Some(claim), ..create_open(game.assignment) };
+            let Ok((writer, _)) = fixture.open_channel(open) else { break };
+            game.writer = writer;
+            fixture.run_blocks(3);
+            if sends_ping {
+                game.send_ping(&mut fixture);
+            }
+        }
+        assert_eq!(fixture.get_info(game.assignment).revoke_height.is_none(), sends_ping);
     }
 }

@@ -62,6 +62,12 @@ impl PendingBlock {
                 self.set_standby(group, Some(candidate));
             }
             GroupAction::Detach if is_primary => self.set_standby(group, None),
+            GroupAction::Detach
+                if group.standby == Some(lease)
+                    && self.state.get_rules().accepts_detachment_by_standby =>
+            {
+                self.set_standby(group, None)
+            }
             GroupAction::Promote if group.standby == Some(lease) => {
                 self.promote_standby(group, Promotion::Failover)
             }
@@ -284,6 +290,7 @@ impl PendingBlock {
         if !members.is_empty() && !promotions.contains(&(old.primary, primary)) {
             promotions.push((old.primary, primary));
         }
+        self.add_promoted_holder(&old, &group);
         self.log.switched_groups.extend(is_switch.then_some(group));
         self.log.push_event(primary, LeaseEvent::Promoted { group, members });
         self.end_surplus_groups(&group);

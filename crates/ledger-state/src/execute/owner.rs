@@ -144,9 +144,16 @@ impl PendingBlock {
         let end = self.find_owned_end(owner, number)?;
         let is_recoverable = end.is_some_and(|end| end.continuation == Continuation::Recoverable);
         if self.cancel_reservation(number) || is_recoverable {
-            self.close_recovery(number);
             let height = Some(self.get_height());
-            self.state.update_charged_row(number, |row| row.revoke_height = height);
+            if !self.state.get_rules().recovers_revoked_delegations {
+                self.close_recovery(number);
+                self.state.update_charged_row(number, |row| row.revoke_height = height);
+            } else if self.get_row(number).revoke_height.is_none() {
+                // The recovery stays open, and will return the records instead of continuing.
+                self.update_delegation(number, ChangedRecords::None, |row| {
+                    row.revoke_height = height
+                });
+            }
         } else {
             self.find_active_row(owner, number)?;
             self.start_revocation(number, RevokeAuthor::Principal);
@@ -161,6 +168,12 @@ impl PendingBlock {
         match self.find_owned_end(owner, number)?.map(|end| end.continuation) {
             Some(Continuation::Resumable | Continuation::Recoverable) => {
                 self.abandon_delegation(number, AbandonCause::Closed)
+            }
+            // An owner that has revoked the delegation cannot foresee its recovery.
+            Some(Continuation::Recovered(recovery))
+                if self.state.get_rules().recovers_revoked_delegations =>
+            {
+                return self.close_one(owner, recovery.number);
             }
             Some(Continuation::Terminal(Outcome::Abandoned(_))) => self.end_withholding(number),
             other => {

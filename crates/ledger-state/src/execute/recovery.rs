@@ -7,8 +7,8 @@
 use leasehold_protocol::limits::{MAX_RECOVERY_TIMEOUT, count_blocks};
 use leasehold_protocol::{
     AdditionNotice, Assignment, Checkpoint, Continuation, DelegationNumber, Effect, Error,
-    GrantNotice, Height, LeaseEvent, LeaseId, Placement, PrincipalId, ProgramChange, RecoveryOffer,
-    iterate_credits,
+    GrantNotice, GroupInfo, Height, LeaseEvent, LeaseId, Placement, PrincipalId, ProgramChange,
+    RecoveryOffer, iterate_credits,
 };
 
 use super::PendingBlock;
@@ -136,10 +136,12 @@ impl PendingBlock {
         holder: Option<LeaseId>,
     ) -> Continuation {
         let row = self.get_row(number);
-        let is_final = self
-            .state
-            .find_revoke(number)
-            .is_some_and(|revoke| revoke.author == RevokeAuthor::Principal);
+        let indexes = &self.state.maps.indexes;
+        let is_final = match self.state.get_rules().recovers_revoked_delegations {
+            true => indexes.is_reclaimed(number) || indexes.is_withdrawn(number),
+            false => (self.state.find_revoke(number))
+                .is_some_and(|revoke| revoke.author == RevokeAuthor::Principal),
+        };
         if is_final || !self.state.get_rules().offers_recoveries {
             return Continuation::Resumable;
         }
@@ -153,6 +155,28 @@ impl PendingBlock {
         };
         self.state.maps.recoveries.insert_recovery(number, &recovery);
         Continuation::Recoverable
+    }
+
+    /// Precedes the promotion that turns `old` into `new`. The new primary becomes the second holder
+    /// of the members that have reverted, because the old one may not have removed them from its replica.
+    pub(super) fn add_promoted_holder(&mut self, old: &GroupInfo, new: &GroupInfo) {
+        if !self.state.get_rules().recovers_through_standbys {
+            return;
+        }
+        let [old_holder, new_holder] = [old, new].map(|group| {
+            (self.state.maps.recoveries.find_holder(group.primary), Some((group.id, group.term)))
+        });
+        for number in Vec::from_iter(self.iterate_recoverable(old.primary)) {
+            let recoveries = &mut self.state.maps.recoveries;
+            let recovery = recoveries.find_recovery(number).expect("an indexed recovery exists");
+            if recovery.iterate_holders().eq([old_holder]) && old_holder.0 != new_holder.0 {
+                recoveries.remove_recovery(number);
+                recoveries
+                    .insert_recovery(number, &Recovery { alternate: Some(new_holder), ..recovery });
+                let end = self.get_row(number).end.clone().expect("it has reverted");
+                self.log.push_event(new.primary, LeaseEvent::Ended { number, end });
+            }
+        }
     }
 
     /// Removes the delegation's recovery, and voids its offer. Returns whether it had one.
@@ -183,10 +207,14 @@ impl PendingBlock {
         lease: LeaseId,
         owner: PrincipalId,
     ) -> Vec<DelegationNumber> {
+        let numbers = self.iterate_recoverable(lease);
+        numbers.filter(|&number| self.get_row(number).lineage.owner == owner).collect()
+    }
+
+    fn iterate_recoverable(&self, lease: LeaseId) -> impl Iterator<Item = DelegationNumber> {
         let recoveries = &self.state.maps.recoveries;
         let waiting = recoveries.iterate_waiting(recoveries.find_holder(lease));
-        let numbers = recoveries.iterate_offered(lease).chain(waiting.map(|(_, number)| number));
-        numbers.filter(|&number| self.get_row(number).lineage.owner == owner).collect()
+        recoveries.iterate_offered(lease).chain(waiting.map(|(_, number)| number))
     }
 
     /// Fails if it closes nothing, so that a repetition uses no budget.
@@ -261,7 +289,7 @@ impl PendingBlock {
             ProgramChange::default(),
             &Placement::default(),
         );
-        // An executor's revoke still returns the records, instead of locking them again elsewhere.
+        // A revoke still returns the records, instead of locking them again elsewhere.
         let (slots, revoke_height) = (reverted.slots.clone(), reverted.revoke_height);
         Some((number, Delegation { slots, revoke_height, ..successor }))
     }

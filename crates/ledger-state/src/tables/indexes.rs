@@ -178,12 +178,15 @@ impl DelegationIndexes {
         self.reclaimed.insert_tuple(&[number.0]);
     }
 
+    pub fn is_reclaimed(&self, number: DelegationNumber) -> bool {
+        self.reclaimed.get_value(&encode_tuple(&[number.0])).is_some()
+    }
+
     /// Returns whether the delegation was reclaimed.
     pub fn take_reclaimed(&mut self, number: DelegationNumber) -> bool {
-        let key = encode_tuple(&[number.0]);
-        let is_reclaimed = self.reclaimed.get_value(&key).is_some();
+        let is_reclaimed = self.is_reclaimed(number);
         if is_reclaimed {
-            self.reclaimed.remove(&key);
+            self.reclaimed.remove_tuple(&[number.0]);
         }
         is_reclaimed
     }

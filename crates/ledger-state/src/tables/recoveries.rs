@@ -42,7 +42,7 @@ pub struct Recovery {
     /// The block that closes it in any phase.
     pub deadline: Height,
     pub phase: RecoveryPhase,
-    /// Another process with every transaction, because one of the two was promoted and never served.
+    /// Another process with every transaction: one of the two was promoted, and never served it.
     #[serde(skip)]
     pub alternate: Option<HolderTerm>,
 }

@@ -125,7 +125,6 @@ fn applies_only_the_first_change_of_an_epoch_and_only_from_the_right_lease() {
         (primary, GroupAction::Promote),
         (primary, GroupAction::Switch),
         (standby, GroupAction::Attach(primary)),
-        (standby, GroupAction::Detach),
     ] {
         assert_matches!(pair.change_group(lease, action), Err(Error::Invalid(_)));
     }

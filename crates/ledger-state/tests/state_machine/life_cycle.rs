@@ -182,8 +182,11 @@ fn revoke_reverts_at_the_deadline_of_the_first_revoke() {
     ledger.advance_blocks(deadline - 1 - ledger.get_height());
     assert!(ledger.state.is_revoked(first.number));
     ledger.advance_blocks(1);
-    assert_eq!(ledger.get_end(first.number), (true, EndReason::Revoked, Continuation::Resumable));
-    assert_matches!(ledger.get_events(first.lease).last(), Some(LeaseEvent::Ended { .. }));
+    assert_eq!(ledger.get_end(first.number), (true, EndReason::Revoked, Continuation::Recoverable));
+    assert_matches!(
+        &ledger.get_events(first.lease)[..],
+        [.., LeaseEvent::Ended { .. }, LeaseEvent::RecoveryOffered(_)]
+    );
     ledger.assert_record("a", "kept", None);
     assert!(ledger.state.is_revoked(later.number));
     ledger.advance_blocks(2);

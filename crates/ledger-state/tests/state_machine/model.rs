@@ -33,6 +33,8 @@ pub struct Model {
     /// The keys whose value or lock changed in the current block.
     pub changed_keys: BTreeSet<String>,
     pub height: Height,
+    /// The numbers that offers of recoveries have reserved.
+    offer_count: usize,
 }
 
 impl Model {
@@ -74,7 +76,7 @@ impl Model {
     }
 
     pub fn start_delegation(&mut self, assignment: Assignment, template: ModelDelegation) {
-        assert_eq!(assignment.number.0, self.delegations.len() as u64 + 1);
+        assert_eq!(assignment.number.0, (self.delegations.len() + self.offer_count) as u64 + 1);
         assert!(self.expiry_heights.contains_key(&assignment.lease));
         assert!(template.keys.iter().all(|key| self.find_lock(key).is_none()));
         self.changed_keys.extend(template.keys.iter().cloned());
@@ -97,9 +99,18 @@ impl Model {
         let height = self.height;
         self.expiry_heights.retain(|_, expiry_height| *expiry_height > height);
         let leases = self.expiry_heights.clone();
+        let is_overdue = |each: &ModelDelegation| {
+            each.revoke_height.is_some_and(|revoked| revoked + TTL <= height)
+        };
+        self.offer_count += (self.delegations.values())
+            .filter(|each| {
+                each.status == Status::Active
+                    && is_overdue(each)
+                    && leases.contains_key(&each.lease)
+            })
+            .count();
         self.change_statuses(Status::Resumable { end_height: height }, |each| {
-            let is_overdue = each.revoke_height.is_some_and(|revoked| revoked + TTL <= height);
-            each.status == Status::Active && (is_overdue || !leases.contains_key(&each.lease))
+            each.status == Status::Active && (is_overdue(each) || !leases.contains_key(&each.lease))
         });
         self.change_statuses(Status::Terminal, |each| {
             matches!(each.status, Status::Resumable { end_height } if end_height + RESUMABLE_BLOCKS <= height)

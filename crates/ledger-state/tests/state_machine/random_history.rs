@@ -248,8 +248,9 @@ impl History {
         let Some((number, row)) = self.choose_delegation(|status| status == Status::Active) else {
             return;
         };
+        let is_recoverable = self.pending.get_state().iterate_holders(number).next().is_some();
         let result = self.submit(OWNER, Body::Revoke(vec![number]));
-        if row.status == Status::Active {
+        if row.status == Status::Active || is_recoverable {
             result.unwrap();
             let height = self.model.height;
             self.model.delegations.get_mut(&number).unwrap().revoke_height.get_or_insert(height);
@@ -308,6 +309,9 @@ impl History {
                 Continuation::Resumable => Status::Resumable { end_height: end.height },
                 Continuation::Successor(_) => Status::Continued,
                 Continuation::Terminal(_) => Status::Terminal,
+                Continuation::Recoverable if expected.revoke_height.is_some() => {
+                    Status::Resumable { end_height: end.height }
+                }
                 _ => panic!("delegation {number} has no recovery timeout, but is recoverable"),
             });
             assert_eq!((status, info.committed_sequence), (expected.status, expected.sequence));

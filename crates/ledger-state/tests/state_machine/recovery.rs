@@ -19,7 +19,12 @@ struct Match {
 
 impl Match {
     fn start(request: Delegate) -> Self {
-        let mut ledger = create_ledger();
+        Self::start_in_version(BlockVersion::Seven, request)
+    }
+
+    fn start_in_version(version: BlockVersion, request: Delegate) -> Self {
+        let mut ledger = Ledger::with_version(version);
+        ledger.register_lease("first");
         let first = ledger.submit_delegate(request).unwrap();
         ledger.commit_value(first, "1", None);
         let pending = ledger.create_update(first.number, "2", Some(Ending::Moved));
@@ -114,7 +119,6 @@ fn request_of_a_principal_closes_the_recovery_before_and_after_its_offer() {
         (OWNER, create_put("a", "1")),
         (OWNER, Body::Delegate(create_delegate("other", &["a"]))),
         (OWNER, create_resume(&[first.number])),
-        (OWNER, Body::Revoke(vec![first.number])),
         (OWNER, Body::Close(vec![first.number])),
         (ADMINISTRATOR, Body::Revoke(vec![first.number])),
         (ADMINISTRATOR, create_administer("owner", &withdrawal)),
@@ -173,9 +177,13 @@ fn write_earlier_in_the_block_of_the_checkpoint_is_kept() {
 }
 
 #[test]
-fn only_an_automatic_revoke_is_recoverable_and_its_recovery_returns_the_records() {
-    for (is_final, expires) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut game = Match::start(create_request());
+fn revoke_is_recoverable_and_its_recovery_returns_the_records() {
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    let versions = [BlockVersion::Six, BlockVersion::Seven];
+    for (version, (is_final, expires)) in
+        versions.into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let mut game = Match::start_in_version(version, create_request());
         let first = game.first;
         revoke_automatically(&mut game.ledger, first);
         if is_final {
@@ -194,7 +202,8 @@ fn only_an_automatic_revoke_is_recoverable_and_its_recovery_returns_the_records(
                 game.register_holder()
             }
         };
-        assert_eq!(offers.len(), usize::from(!is_final), "{is_final} {expires}");
+        let is_recoverable = !is_final || version == BlockVersion::Seven;
+        assert_eq!(offers.len(), usize::from(is_recoverable), "{version:?} {is_final} {expires}");
         for offer in &offers {
             game.commit_recovery(lease, offer).unwrap();
             let expected = (false, EndReason::Revoked, Continuation::Resumable);
@@ -364,7 +373,7 @@ fn block_hides_a_checkpoint_whose_recovery_has_closed() {
     let private_prefixes = KeyList::new(["a"]).unwrap();
     let mut game = Match::revert(Delegate { private_prefixes, ..create_request() });
     let (lease, offers) = game.register_holder();
-    game.ledger.submit_batch(OWNER, Body::Revoke(vec![game.first.number])).unwrap();
+    game.ledger.submit_batch(OWNER, Body::Close(vec![game.first.number])).unwrap();
     let checkpoint = Checkpoint { delegation: offers[0].notice.number, ..game.pending.clone() };
     let commit = game.ledger.create_commit(lease, vec![checkpoint]);
     assert!(game.ledger.get_effects().hides_transaction(&commit, Viewer::Anonymous));
@@ -394,8 +403,7 @@ fn recovered_credit_returns_to_its_source_after_the_withdrawal_of_its_target() {
     }
 }
 
-/// Returns a match whose primary has expired, and its promoted standby, which is almost as overdue.
-fn promote_silent_standby(version: BlockVersion) -> (Match, LeaseId) {
+fn attach_standby(version: BlockVersion) -> (Match, LeaseId) {
     let mut ledger = Ledger::with_version(version);
     ledger.register_lease("first");
     let first = ledger.submit_delegate(Delegate { has_standby: true, ..create_request() }).unwrap();
@@ -404,10 +412,16 @@ fn promote_silent_standby(version: BlockVersion) -> (Match, LeaseId) {
     let changes = vec![GroupChange { group, epoch, action: GroupAction::Attach(standby) }];
     ledger.submit(EXECUTOR, Body::Reconfigure { lease: first.lease, changes }).unwrap();
     let pending = ledger.create_update(first.number, "2", Some(Ending::Moved));
-    ledger.healthy_leases.clear();
-    ledger.expire_lease(first.lease);
-    assert_eq!(ledger.find_info(first.number).unwrap().assignment.lease, standby);
     (Match { ledger, first, pending }, standby)
+}
+
+/// Returns a match whose primary has expired, and its promoted standby, which is almost as overdue.
+fn promote_silent_standby(version: BlockVersion) -> (Match, LeaseId) {
+    let (mut game, standby) = attach_standby(version);
+    game.ledger.healthy_leases.clear();
+    game.ledger.expire_lease(game.first.lease);
+    assert_eq!(game.ledger.find_info(game.first.number).unwrap().assignment.lease, standby);
+    (game, standby)
 }
 
 #[test]
@@ -460,6 +474,21 @@ fn recovery_passes_to_the_other_holder_after_a_decline_or_a_restart() {
 }
 
 #[test]
+fn standby_detaches_itself_from_version_7_on() {
+    for version in [BlockVersion::Six, BlockVersion::Seven] {
+        let (mut game, standby) = attach_standby(version);
+        let GroupInfo { id: group, epoch, .. } =
+            game.ledger.find_info(game.first.number).unwrap().group.unwrap();
+        let changes = vec![GroupChange { group, epoch, action: GroupAction::Detach }];
+        let lease = game.ledger.register_lease("third");
+        let foreign = Body::Reconfigure { lease, changes: changes.clone() };
+        assert_matches!(game.ledger.submit(EXECUTOR, foreign), Err(Error::Invalid(_)));
+        let result = game.ledger.submit(EXECUTOR, Body::Reconfigure { lease: standby, changes });
+        assert_eq!(result.is_ok(), version == BlockVersion::Seven);
+    }
+}
+
+#[test]
 fn recovery_with_two_holders_closes_at_its_timeout() {
     let (mut game, standby) = promote_silent_standby(BlockVersion::Seven);
     game.ledger.expire_lease(standby);
@@ -467,4 +496,41 @@ fn recovery_with_two_holders_closes_at_its_timeout() {
     assert_eq!(game.get_continuation(), Continuation::Recoverable);
     game.ledger.advance_blocks(1);
     assert_eq!(game.get_continuation(), Continuation::Resumable);
+}
+
+#[test]
+fn revoke_leaves_a_recovery_open_and_prevents_its_successor() {
+    for version in [BlockVersion::Six, BlockVersion::Seven] {
+        let mut game = Match::start_in_version(version, create_request());
+        game.ledger.expire_lease(game.first.lease);
+        let (lease, offers) = game.register_holder();
+        let revoke = Body::Revoke(vec![game.first.number]);
+        game.ledger.submit_batch(OWNER, revoke.clone()).unwrap();
+        if version == BlockVersion::Six {
+            assert_eq!(game.get_continuation(), Continuation::Resumable);
+            continue;
+        }
+        game.ledger.submit_batch(OWNER, revoke).unwrap();
+        game.commit_recovery(lease, &offers[0]).unwrap();
+        let expected = (false, EndReason::Revoked, Continuation::Resumable);
+        assert_eq!(game.ledger.get_end(offers[0].notice.number), expected);
+        game.ledger.assert_record("a", "2", None);
+        game.ledger.submit_batch(OWNER, Body::Close(vec![game.first.number])).unwrap();
+        let outcome = Outcome::Abandoned(AbandonCause::Closed);
+        game.ledger.assert_only_outcome(offers[0].notice.number, outcome);
+    }
+}
+
+#[test]
+fn revert_is_final_after_a_reclaim_or_a_withdrawn_permission() {
+    let first = Match::start(create_request()).first;
+    let withdrawal = [PrincipalChange::Withdraw(Permission::Write(String::new()))];
+    for body in [Body::Revoke(vec![first.number]), create_administer("owner", &withdrawal)] {
+        let mut game = Match::start(create_request());
+        game.ledger.submit(ADMINISTRATOR, body.clone()).unwrap();
+        while game.ledger.state.is_active(first.number) {
+            game.ledger.advance_blocks(1);
+        }
+        assert_ne!(game.get_continuation(), Continuation::Recoverable, "{body:?}");
+    }
 }

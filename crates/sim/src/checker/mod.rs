@@ -144,6 +144,7 @@ impl Checker {
             self.revokes.record_final_revokes(&transactions);
             self.record_slot_resets(&infos, now);
             self.check_requested_reverts(&infos, &transactions, counters);
+            self.check_hand_backs(&infos);
             self.check_automatic_revokes(&infos, &transactions, counters);
             self.recordings.record_standbys(&infos, now);
             self.check_failovers(self.get_last_seal_time(), &infos);

@@ -1,5 +1,5 @@
-//! A recovery commits everything that a client saw, and never follows a write or a final revoke. A
-//! rollback waits no longer than its timeout, and has a cause.
+//! A recovery commits everything that a client saw, and never follows a write. A rollback
+//! waits no longer than its timeout, and has a cause.
 //!
 //! The model's balances, fees and timers cover what the recovered checkpoint pays and contains.
 
@@ -27,6 +27,8 @@ struct OpenRecovery {
     holders: Vec<LeaseId>,
     /// The block of the revert, or the last in which a holder had a live lease.
     live_height: Height,
+    /// A holder that was promoted after the revert. It lacks the state if it was attached after that.
+    later_holder: Option<LeaseId>,
 }
 
 #[derive(Default)]
@@ -37,6 +39,8 @@ pub struct RecoveryHistory {
     dead_holders: BTreeMap<LeaseId, LeaseId>,
     /// The delegations that their owners have revoked.
     revoked: BTreeSet<DelegationNumber>,
+    /// The reverted delegations that only a write, a resume or a close may roll back.
+    pub(super) required: BTreeSet<DelegationNumber>,
     /// The reverted delegation of each reserved number.
     offers: BTreeMap<DelegationNumber, DelegationNumber>,
     open: BTreeMap<DelegationNumber, OpenRecovery>,
@@ -125,7 +129,8 @@ impl Checker {
             let listed = Vec::from_iter(self.get_state().iterate_holders(number));
             holders
                 .extend(listed.iter().filter(|&holder| *holder != holders[0]).collect::<Vec<_>>());
-            self.recoveries.open.insert(number, OpenRecovery { holders, live_height: height });
+            let recovery = OpenRecovery { holders, live_height: height, later_holder: None };
+            self.recoveries.open.insert(number, recovery);
         }
         let [previous_holders, live_holders] = [height - 1, height].map(|height| {
             let leases = self.get_state_at(height).iterate_leases();
@@ -133,6 +138,14 @@ impl Checker {
         });
         for (number, mut recovery) in std::mem::take(&mut self.recoveries.open) {
             let info = self.find_delegation(number).expect("a reverted delegation is retained");
+            let listed = Vec::from_iter(self.get_state().iterate_holders(number));
+            // A promotion adds one, which `check_recovered` checks as any other.
+            for &holder in &listed {
+                if info.terms.has_standby && !recovery.holders.contains(&holder) {
+                    recovery.holders.push(holder);
+                    recovery.later_holder = Some(holder);
+                }
+            }
             let has_holder = |recovery: &OpenRecovery, live: &BTreeSet<LeaseId>| {
                 recovery.holders.iter().any(|holder| live.contains(holder))
             };
@@ -146,8 +159,7 @@ impl Checker {
                 })
             };
             let is_all_dead = recovery.holders.iter().all(is_dead);
-            let listed = Vec::from_iter(self.get_state().iterate_holders(number));
-            if recovery.holders.len() > 1 && listed.len() == 1 {
+            if (1..recovery.holders.len()).contains(&listed.len()) {
                 assert!(
                     declined.contains(&number) || recovery.holders.iter().any(is_dead),
                     "recovery: that of delegation {number} loses a holder without a cause"
@@ -157,8 +169,12 @@ impl Checker {
             let is_live = has_holder(&recovery, &live_holders);
             let timeout_blocks = count_blocks(info.terms.get_recovery_timeout());
             let is_timed_out = !is_live && height >= recovery.live_height + timeout_blocks;
-            let is_revoked = self.recoveries.revoked.contains(&number);
+            let is_revoked = self.recoveries.revoked.contains(&number)
+                && !self.get_state().get_rules().recovers_revoked_delegations;
             let is_final = is_revoked || is_all_dead;
+            let first_holder = self.recoveries.get_holder(info.assignment.lease);
+            let is_state_lost = self.recoveries.dead_holders.contains_key(&first_holder)
+                && recovery.holders.iter().eq(&recovery.later_holder);
             let counter = match get_continuation(&info).expect("it has reverted") {
                 Continuation::Recoverable => {
                     assert!(
@@ -180,6 +196,9 @@ impl Checker {
                     self.check_recovered(&info, successor, transactions)
                 }
                 Continuation::Resumable if is_final => "recovery.closed_as_final",
+                Continuation::Resumable if declined.contains(&number) && is_state_lost => {
+                    "recovery.declined_by_later_holder"
+                }
                 Continuation::Resumable if declined.contains(&number) => self.check_decline(&info),
                 Continuation::Resumable => {
                     assert!(
@@ -193,6 +212,14 @@ impl Checker {
                 Continuation::Terminal(_) => "recovery.closed_by_abandonment",
             };
             *counters.entry(counter).or_default() += 1;
+            if get_continuation(&info) == Some(&Continuation::Resumable)
+                && self.get_revealed_sequence(number) > info.committed_sequence
+            {
+                assert!(
+                    !self.recoveries.required.contains(&number),
+                    "P6: revoked delegation {number} is not recovered, although nobody used it"
+                );
+            }
         }
     }
 

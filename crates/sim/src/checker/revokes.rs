@@ -158,11 +158,11 @@ impl Checker {
     }
 
     /// A revoke reverts a delegation only if the ledger is overloaded, or if its executor has a
-    /// fault, together with an attached standby.
-    fn check_hand_back(&self, info: &DelegationInfo) {
+    /// fault, together with an attached standby. Returns the violation.
+    fn check_hand_back(&self, info: &DelegationInfo) -> Result<(), String> {
         let number = info.assignment.number;
         if !has_reverted_as_revoked(info) || self.revoke_requests.is_reverted_on_request(number) {
-            return;
+            return Ok(());
         }
         let revoke = self.get_state_at(self.get_height() - 1).find_revoke(number);
         let revoke = revoke.expect("a revoke has reverted the delegation");
@@ -186,7 +186,7 @@ impl Checker {
         };
         // No executor has failed then, and P5 does not cover a revoked delegation.
         if is_blocked(overload_heights) {
-            return;
+            return Ok(());
         }
         let has_failed = |name: &String, lease: LeaseId| {
             let executor = parse_executor_name(name);
@@ -196,21 +196,20 @@ impl Checker {
         let recent_height = revoke_height.max(self.get_height().saturating_sub(HAND_BACK_BLOCKS));
         let has_refusal = self.refusals.has_refusal_since(number, recent_height);
         let has_primary_failed = has_failed(&revoked.executor, revoked.assignment.lease);
-        assert!(
-            has_primary_failed
-                || has_failed(&info.executor, info.assignment.lease)
-                || has_refusal
-                || is_blocked(backlog_heights),
-            "P5: healthy {} does not return revoked delegation {number}",
-            revoked.executor
-        );
-        let (Some(standby), Some(group)) = (&revoked.standby, revoked.group) else { return };
+        let (primary, has_failed) =
+            (&revoked.executor, has_failed(&info.executor, info.assignment.lease));
+        if !(has_primary_failed || has_failed || has_refusal || is_blocked(backlog_heights)) {
+            return Err(format!(
+                "P5: healthy {primary} does not return revoked delegation {number}"
+            ));
+        }
+        let (Some(standby), Some(group)) = (&revoked.standby, revoked.group) else { return Ok(()) };
         // Bug 61: slow blocks leave an automatic revoke no time for a promotion. Its revert is recovered.
         if block_count < ttl_blocks
             && revoke.author == RevokeAuthor::Executor
             && self.has_slow_blocks_since(revoke_height.saturating_sub(RECENT_BLOCK_COUNT as u64))
         {
-            return;
+            return Ok(());
         }
         let executors = [&revoked.executor, standby].map(|name| parse_executor_name(name));
         // A detachment after the revoke is judged as one before a lease's expiry.
@@ -219,7 +218,7 @@ impl Checker {
             group.primary == revoked.assignment.lease && group.standby.is_none()
         }) {
             self.failovers.check_partner_removal(info, has_refusal || is_blocked(backlog_heights));
-            return;
+            return Ok(());
         }
         // P6 needs a fault of each. The standby's must fall into the blocks in which it takes over.
         let is_promoted = Some(info.assignment.lease) == group.standby;
@@ -240,16 +239,33 @@ impl Checker {
             && self.failovers.has_failed_after_promotion(&group, executors[1])
             && self.is_unprotected_since(number, promotion_height)
         {
-            return;
+            return Ok(());
         }
         let has_standby_fault = has_link_fault(executors[1], recent_height)
             || held_leases.get(&executors[1]) != Some(&group.standby)
             || (is_promoted && self.refusals.has_refusal_after_term(number, group.term));
-        assert!(
-            has_primary_fault && has_standby_fault,
-            "P6: revoked delegation {number} reverts although only one of {} and {standby} has failed",
-            revoked.executor
-        );
+        (has_primary_fault && has_standby_fault).then_some(()).ok_or_else(|| format!(
+            "P6: revoked delegation {number} reverts although only one of {primary} and {standby} has failed"
+        ))
+    }
+
+    /// Slow blocks may leave no time for a hand-back before P4's deadline. The revert must then be
+    /// recovered, whatever else happens.
+    pub(super) fn check_hand_backs(&mut self, infos: &[DelegationInfo]) {
+        for info in infos {
+            let Err(message) = self.check_hand_back(info) else { continue };
+            let (state, revoke_height) =
+                (self.get_state(), info.revoke_height.expect("it is revoked"));
+            assert!(
+                state.get_rules().recovers_revoked_delegations
+                    && self.get_height() < revoke_height + state.get_parameters().lease_ttl_blocks
+                    && self.has_slow_blocks_since(
+                        revoke_height.saturating_sub(RECENT_BLOCK_COUNT as u64)
+                    ),
+                "{message}"
+            );
+            self.recoveries.required.insert(info.assignment.number);
+        }
     }
 
     /// Returns the first block from `start_height` on in which the standby of `group` is the primary.
@@ -327,7 +343,6 @@ impl Checker {
         for info in infos {
             let (number, height) = (info.assignment.number, self.get_height());
             self.check_withdrawal(info);
-            self.check_hand_back(info);
             self.check_refusal_response(info);
             if info.revoke_height != Some(height)
                 || explicit_origins.contains(&info.assignment.origin)

@@ -13,7 +13,7 @@ use leasehold_protocol::{
 };
 
 use super::connection::{
-    Channel, ChannelAddress, ConnectionId, EchoState, Overflow, prefetch_subscribers,
+    Channel, ChannelAddress, Connection, ConnectionId, EchoState, Overflow, prefetch_subscribers,
 };
 use super::connections::Connections;
 use super::gate::{Gate, GateIndex, GateMember, Gates};
@@ -75,11 +75,16 @@ impl Channels {
 
     /// Returns when bytes last arrived from a writer of `delegation` that hears the executor.
     pub fn get_writer_contact_time(&self, delegation: &Delegation) -> Time {
-        let writers = (delegation.channels.iter())
-            .filter(|&&address| self.connections.get_channel(address).slot.is_some());
-        writers
-            .filter_map(|address| self.connections[address.connection].estimate_contact_time())
+        self.iterate_writers(delegation)
+            .filter_map(|connection| connection.estimate_contact_time())
             .fold(delegation.former_writer_contact, Time::max)
+    }
+
+    /// Yields the connection of each channel of `delegation` that has a slot.
+    pub fn iterate_writers(&self, delegation: &Delegation) -> impl Iterator<Item = &Connection> {
+        (delegation.channels.iter())
+            .filter(|&&address| self.connections.get_channel(address).slot.is_some())
+            .map(|address| &self.connections[address.connection])
     }
 
     /// Counts only the writers that have a channel or wait for one, and that hear this executor.

@@ -118,6 +118,10 @@ pub(in crate::engine) struct Connection {
     /// The start and the end of the last long gap in the input, unless an echo has followed it.
     input_gap: (Time, Time),
     pub ping_time: Time,
+    /// When its first channel opened, until the `Ping` that answers that.
+    pub open_time: Option<Time>,
+    /// From `open_time` to that `Ping`, or 0.
+    pub round_trip: Duration,
     pub input_time: Time,
     /// When the socket last got input that has to wait.
     pub unread_input_time: Time,
@@ -184,6 +188,17 @@ impl Connection {
         let is_held_back = time < end + HELD_INPUT_DURATION;
         let discount = (end - (start + MAX_INPUT_GAP)).min(MAX_CONTACT_DISCOUNT);
         Some(if is_held_back { time - discount } else { time })
+    }
+
+    pub fn record_open(&mut self, now: Time) {
+        if self.contact_time.is_none() {
+            self.open_time.get_or_insert(now);
+        }
+    }
+
+    pub fn handle_ping(&mut self, now: Time) {
+        (self.contact_time, self.ping_time) = (Some(now), now);
+        self.round_trip = self.open_time.take().map_or(self.round_trip, |time| now - time);
     }
 
     pub fn handle_echo(&mut self, number: u64) {

@@ -295,6 +295,7 @@ impl Opening<'_> {
                 .map_or(0, |subscription| subscription.update_interval_ms),
         };
         self.channels.bind_channel(delegation, address, channel);
+        self.channels.connections[self.connection].record_open(self.now);
         if subscription.is_some() {
             self.channels.add_subscriber(delegation, address);
         }

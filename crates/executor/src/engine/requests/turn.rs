@@ -204,8 +204,7 @@ impl Turn<'_> {
                 self.channels.connections[self.connection].handle_echo(number)
             }
             ExecutorRequest::Ping => {
-                let connection = &mut self.channels.connections[self.connection];
-                (connection.contact_time, connection.ping_time) = (Some(self.now), self.now);
+                self.channels.connections[self.connection].handle_ping(self.now)
             }
             ExecutorRequest::Apply { .. } | ExecutorRequest::Finish { .. } => {
                 unreachable!("`handle_request` handles transactions")
@@ -347,6 +346,7 @@ impl Turn<'_> {
     fn release_channel(&mut self, channel: ChannelId) {
         if let Some(&Channel { delegation, slot: Some(slot), .. }) = self.get_channel(channel) {
             let entry = self.delegations[delegation].machine.release_slot(slot);
+            self.delegations[delegation].release_time = self.now;
             self.channels.replicate_entry(&self.delegations[delegation], entry);
             self.close_channel(channel, CloseReason::Requested);
             let slots = 1 << self.delegations[delegation].get_slot_index(slot);

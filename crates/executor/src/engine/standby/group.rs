@@ -17,6 +17,8 @@ use crate::engine::state::delegations::DelegationIndex;
 
 /// A request can just miss a seal.
 const PROMOTION_BLOCKS: u64 = 2;
+/// A promotion replaces a handover's switch that these blocks have not included.
+const HANDOVER_SWITCH_BLOCKS: u64 = PROMOTION_BLOCKS + 1;
 /// The state that one call copies, which takes about 0.1 ms.
 const COPY_SLICE_BYTES: usize = 96 * 1024;
 /// Separates the queries of a group that has no usable candidate.
@@ -58,6 +60,8 @@ pub(super) struct Group {
     writer_probe: Option<WriterProbe>,
     /// This executor cannot serve or commit the group, so the present standby is asked to take over.
     is_handing_over: bool,
+    /// No writer reaches this executor, and it has asked for a switch. The promotion is due from here on.
+    switch_timeout_height: Option<Height>,
     /// From this height on, the standby takes over to meet the deadline of a member's revoke.
     pub revoke_handover_height: Height,
     /// The feed's height when the standby fell silent.
@@ -81,6 +85,7 @@ impl Group {
             plan: SwitchPlan::default(),
             writer_probe: None,
             is_handing_over: false,
+            switch_timeout_height: None,
             revoke_handover_height: Height::MAX,
             silence_height: None,
         }
@@ -241,6 +246,11 @@ impl Group {
         self.is_handing_over = true;
     }
 
+    /// Follows the request of a handover's switch, which the standby or the ledger may refuse.
+    pub fn await_switch(&mut self, height: Height) {
+        self.switch_timeout_height = Some(height + HANDOVER_SWITCH_BLOCKS);
+    }
+
     fn probe_writers(&mut self, context: &mut StandbyContext<'_>) -> &WriterProbe {
         let members = self.members.iter().map(|(_, &index)| index);
         self.writer_probe.get_or_insert_with(|| WriterProbe::start(context, members))
@@ -258,6 +268,9 @@ impl Group {
         if self.relocation_wait_periods == 0 && self.find_improvable_rank(context).is_some() {
             self.query = Some(context.query_group(self.info.id));
             self.relocation_wait_periods = RELOCATION_INTERVAL_PERIODS << self.relocation_count;
+        }
+        if self.switch_timeout_height.take_if(|height| context.height >= *height).is_some() {
+            self.start_handover("no writer reaches it, and its switch has failed");
         }
         let height = match self.is_handing_over {
             true => Height::ZERO,
@@ -346,6 +359,7 @@ impl Group {
         (self.info, self.request, self.query, self.query_wait_periods) =
             (info, Request::None, None, 0);
         self.is_handing_over &= self.standby.is_some();
+        self.switch_timeout_height.take_if(|_| self.standby.is_none());
         self.lacks_candidate &= self.standby.is_none();
         if self.standby.as_ref().is_none_or(|it| context.rank_location(&it.receiver) == 0) {
             self.relocation_count = 0;
@@ -390,6 +404,8 @@ pub(super) struct SwitchPlan {
     /// The executor to which the ledger has asked to move one of the group's roles.
     pub target: Option<(LeaseInfo, Role)>,
     pub request_count: u32,
+    /// No writer reaches the primary, so the group leaves in the next period.
+    pub is_urgent: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

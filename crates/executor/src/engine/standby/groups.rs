@@ -330,7 +330,7 @@ impl Groups {
             && group.handle_client_report(context, is_repeated)
         {
             self.handover_times.insert(id, context.now);
-            group.start_handover("no writer reaches it");
+            group.plan.is_urgent = true;
         }
     }
 }

@@ -109,12 +109,15 @@ impl Replicas {
     }
 
     pub(super) fn iterate_changes(&self) -> impl Iterator<Item = GroupChange> {
-        let stopped = (self.receivers.iter())
-            .filter(|(_, receiver)| receiver.is_attached && receiver.phase == Phase::Stopped);
-        stopped.map(|(&group, receiver)| GroupChange {
-            group,
-            epoch: receiver.number,
-            action: GroupAction::Promote,
+        let attached = self.receivers.iter().filter(|(_, receiver)| receiver.is_attached);
+        attached.filter_map(|(&group, receiver)| {
+            let action = match receiver.phase {
+                Phase::Stopped => GroupAction::Promote,
+                // The primary's expiry would otherwise promote it, and prevent a recovery.
+                Phase::Corrupt => GroupAction::Detach,
+                Phase::Reserved { .. } | Phase::Acknowledging => return None,
+            };
+            Some(GroupChange { group, epoch: receiver.number, action })
         })
     }
 

@@ -55,6 +55,18 @@ impl Standby {
                 is_ready: false,
             });
         }
+        for group in groups.values_mut().filter(|group| group.plan.is_urgent) {
+            group.plan = SwitchPlan::default();
+            // After a switch the old primary still has the state, if its successor fails at once.
+            if group.can_switch() {
+                tracing::warn!(group = %group.info.id, "no writer reaches the group; switching it");
+                let (standby, open) = group.request_switch(context);
+                self.replicas.reserve_receiver(context, standby, open);
+                group.await_switch(context.height);
+            } else if group.is_protected() {
+                group.start_handover("no writer reaches it");
+            }
+        }
         for group in groups.values_mut().filter(|group| group.is_settled()) {
             match &group.plan.target {
                 Some((target, _)) if Some(target.id) != group.info.standby => {
@@ -78,14 +90,17 @@ impl Standby {
 
 impl Group {
     fn is_due_to_switch(&self, is_draining: bool) -> bool {
+        (self.plan.target.is_some() || (is_draining && !self.members.is_empty()))
+            && self.plan.request_count < MAX_REQUESTS
+            && self.can_switch()
+    }
+
+    fn can_switch(&self) -> bool {
         let is_ready = |standby: &Stream| {
             !standby.has_candidate_failed()
                 && standby.meter.get_queue_periods() <= MAX_QUEUE_PERIODS
         };
-        (self.plan.target.is_some() || (is_draining && !self.members.is_empty()))
-            && self.plan.request_count < MAX_REQUESTS
-            && self.is_settled()
-            && self.standby.as_ref().is_some_and(is_ready)
+        self.is_settled() && self.standby.as_ref().is_some_and(is_ready)
     }
 
     /// Returns the standby, and the request with which it will open the stream in return.
@@ -107,7 +122,8 @@ impl Groups {
     /// Handles the ledger's request that `target` get `role` in the group.
     pub fn plan_move(&mut self, id: GroupId, target: LeaseInfo, role: Role) {
         if let Some(group) = self.groups.get_mut(&id).filter(|it| it.info.primary != target.id) {
-            group.plan = SwitchPlan { target: Some((target, role)), request_count: 0 };
+            group.plan =
+                SwitchPlan { target: Some((target, role)), request_count: 0, ..group.plan };
         }
     }
 

@@ -4,11 +4,12 @@
 //! for itself, so its report starts a probe, and the primary decides from the writers' answers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use leasehold_protocol::wire::ExecutorResponse;
 use leasehold_protocol::{Time, WRITER_SILENCE_TIMEOUT};
 
-use super::StandbyContext;
+use super::{PERIOD, StandbyContext};
 use crate::engine::ConnectionId;
 use crate::engine::state::delegations::DelegationIndex;
 
@@ -18,12 +19,17 @@ const SAMPLE_SIZE: usize = 8;
 const SAMPLE_PERIODS: u32 = 6;
 /// Leaves them a round trip of 200 ms, and ends before a client repeats its report.
 const TIMEOUT_PERIODS: u32 = 14;
-/// A report that arrives later starts a new probe.
-const LIFETIME_PERIODS: u32 = 40;
+/// A distant writer gets this many of its round trips more, which cover a retransmission.
+const TIMEOUT_ROUND_TRIPS: u32 = 3;
+/// Keeps the handover ahead of `WRITER_SILENCE_TIMEOUT`.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(650);
+/// A report that arrives this long after the timeout starts a new probe.
+const RESULT_PERIODS: u32 = 26;
 
 pub(super) struct WriterProbe {
     start_time: Time,
     period_count: u32,
+    timeout_periods: u32,
     /// The connections that were asked, each with its serial.
     connections: BTreeSet<(ConnectionId, u32)>,
     /// Also counts writers whose connections have just closed.
@@ -39,6 +45,7 @@ impl WriterProbe {
         let mut probe = Self {
             start_time: context.now,
             period_count: 0,
+            timeout_periods: TIMEOUT_PERIODS,
             connections: BTreeSet::new(),
             has_writers: false,
             is_answered: false,
@@ -64,6 +71,10 @@ impl WriterProbe {
                     && self.connections.insert((id, connections[id].serial))
                 {
                     self.has_writers = true;
+                    let delay =
+                        connections[id].round_trip.min(MAX_ROUND_TRIP) * TIMEOUT_ROUND_TRIPS;
+                    let period_count = TIMEOUT_PERIODS + delay.div_duration_f32(PERIOD) as u32;
+                    self.timeout_periods = self.timeout_periods.max(period_count);
                     // The heartbeat ends the reports of a client whose upload is only slow.
                     connections[id].timing.heartbeat_time = None;
                     connections.send_response(id, &ExecutorResponse::PingRequest);
@@ -91,7 +102,8 @@ impl WriterProbe {
         if !self.is_answered && self.period_count == SAMPLE_PERIODS {
             self.request_pings(context, members, usize::MAX);
         }
-        self.period_count < if self.is_answered { TIMEOUT_PERIODS } else { LIFETIME_PERIODS }
+        let lifetime_periods = self.timeout_periods + RESULT_PERIODS;
+        self.period_count < if self.is_answered { TIMEOUT_PERIODS } else { lifetime_periods }
     }
 
     pub fn is_answered(&self) -> bool {
@@ -100,6 +112,6 @@ impl WriterProbe {
 
     /// Whether the group has writers, and none has answered in time.
     pub fn has_timed_out(&self) -> bool {
-        self.has_writers && !self.is_answered && self.period_count >= TIMEOUT_PERIODS
+        self.has_writers && !self.is_answered && self.period_count >= self.timeout_periods
     }
 }

@@ -96,6 +96,8 @@ pub(in crate::engine) struct Delegation {
     pub(super) serial: u64,
     /// The last contact on a writer's channel that has since closed.
     pub former_writer_contact: Time,
+    /// When a writer last released its slot.
+    pub release_time: Time,
     /// The slots whose holder's open waits for its fence to commit, with the height of its last retry.
     pub waiting_slots: BTreeMap<SlotIndex, Height>,
     /// The epochs that each slot had at its last reset on this executor.
@@ -142,6 +144,7 @@ impl Delegation {
             start_time: Time::ZERO,
             serial: 0,
             former_writer_contact: Time::ZERO,
+            release_time: Time::ZERO,
             waiting_slots: BTreeMap::new(),
             reset_epoch_counts: BTreeMap::new(),
             presence: SlotPresence::default(),
