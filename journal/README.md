@@ -110,6 +110,7 @@ Its numbers describe the commit that it names. The [manual](../docs/README.md) d
 - [The TypeScript SDK](typescript-sdk.md)
 - [The Python SDK](python-sdk.md)
 - [Further sites of a handle's lifecycle](handle-lifecycle-sites.md)
+- [Further sites of the storage bugs](storage-sites.md)
 - [Packages for other platforms](packages.md)
 - [When the history changes under a client](changed-history.md)
 - [The arena's lobby and fog of war](arena-lobby-and-fog.md)
