@@ -82,9 +82,9 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         first_lease: None,
         is_draining: false,
     });
-    let Effect::Registered { lease: own_lease, .. } =
-        fixture.submit_body(&key, registration).await?
-    else {
+    let encoding = fixture.create_transaction(&key, registration).sign(&key).encoding;
+    let receipt = fixture.submit_encoding(encoding).await?;
+    let Effect::Registered { lease: own_lease, .. } = receipt.result? else {
         bail!("expected a lease");
     };
     // It would be valid from the delegation's own executor.
@@ -105,7 +105,8 @@ async fn refuses_a_commit_by_another_executor() -> Result<()> {
         delta: delta.into(),
         key_changes: None,
     };
-    let reference_height = fixture.get_height();
+    // A later height would renew `own_lease`, and only the feed would then report the refusal.
+    let reference_height = receipt.height;
     let sign_commit = |lease| {
         let checkpoints = vec![checkpoint.clone()];
         let commit = Commit {
