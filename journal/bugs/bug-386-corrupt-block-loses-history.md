@@ -8,3 +8,4 @@
 - **Cost.** A repair scans the whole index, during which that segment is `unavailable` on this archive and does not expire. Replacing an index needs the space of two histories, as `history.replaced` did.
 - **What remains.** If the archiver or its compaction cannot read the index, it cannot compute further changes, and sets the history aside at once, as it does if the index cannot be opened. An only archive then loses its intact changes: `an_only_archive_keeps_its_intact_changes_although_its_index_is_unreadable` is expected to fail. Only the index has the settled values of locked records, so the history cannot continue without it, and an archive cannot serve one history beside a later one.
 - **Tests.** `an_only_archive_rebuilds_any_corrupt_or_missing_segment_from_its_index`, `a_corrupt_block_expires_like_any_other`, `keeps_a_history_with_a_corrupt_index_until_it_has_a_whole_copy`, and the cases `history/corrupt-block-stops-copy` and `history/expiry-of-corrupt-block-discards-history`.
+- **What failed.** A rebuilt segment had its expired heights as empty blocks, which an index that had lost the end of its journal replayed as true (`history/rebuilt-segment-empties-replayed-index`). They now read as corrupt.

@@ -166,7 +166,8 @@ impl History {
                 LogRepair::start(&self.log, height)?
             }
         };
-        *slot = (!repair.run_slice(&self.log, &self.index)?).then_some(repair);
+        *slot = (!repair.run_slice(&self.log, &self.index, self.get_oldest_height())?)
+            .then_some(repair);
         Ok(slot.is_some())
     }
 

@@ -12,6 +12,8 @@ use crate::change_log::{ChangeLog, encode_parts};
 use crate::key_index::KeyIndex;
 
 const SLICE_DURATION: Duration = Duration::from_millis(50);
+/// A truncated integer.
+const UNDECODABLE_CONTENTS: [u8; 1] = [0xff];
 
 pub struct LogRepair {
     heights: RangeInclusive<Height>,
@@ -31,7 +33,12 @@ impl LogRepair {
     }
 
     /// Returns whether the segment has been replaced.
-    pub fn run_slice(&mut self, log: &ChangeLog, index: &KeyIndex) -> io::Result<bool> {
+    pub fn run_slice(
+        &mut self,
+        log: &ChangeLog,
+        index: &KeyIndex,
+        oldest_height: Height,
+    ) -> io::Result<bool> {
         let (first_height, deadline) = (*self.heights.start(), Instant::now() + SLICE_DURATION);
         let is_complete = index.scan_changes(
             &self.heights,
@@ -46,7 +53,12 @@ impl LogRepair {
         if is_complete {
             // The new segment lacks the expired changes, so a crash must not repeat their expiry.
             index.sync_batches()?;
-            log.entries.replace_segment(first_height, self.blocks.iter().map(encode_parts))?;
+            // An index that has gone back must not take an expired block for an empty one.
+            let encode_block = |block: &ChangeBlock| match block.height <= oldest_height {
+                true => vec![UNDECODABLE_CONTENTS.to_vec()],
+                false => encode_parts(block),
+            };
+            log.entries.replace_segment(first_height, self.blocks.iter().map(encode_block))?;
             tracing::info!(heights = ?self.heights, "rebuilt a segment of the history from its index");
         }
         Ok(is_complete)

@@ -13,6 +13,10 @@ use crate::BasePort;
 
 /// Linux's ephemeral ports start at 32768 by default, but at 16384 on some machines.
 const FREE_PORTS: Range<u16> = 2_000..16_384;
+/// The ports of that range to which browsers refuse to connect.
+const BLOCKED_PORTS: [u16; 16] = [
+    2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080,
+];
 const MAX_ATTEMPTS: usize = 200;
 
 pub struct PortRange {
@@ -28,7 +32,7 @@ impl PortRange {
                 .or_else(|_| Self::reserve(BasePort::Free, port_count)),
             BasePort::Free => (0..MAX_ATTEMPTS)
                 .map(|_| rand::random_range(FREE_PORTS))
-                .filter(|port| port.saturating_add(port_count) < FREE_PORTS.end)
+                .filter(|&port| is_usable_range(port, port_count))
                 .find_map(|port| Self::reserve_after(port, port_count).ok())
                 .ok_or_else(|| anyhow!("found no {port_count} consecutive free ports")),
         }
@@ -60,4 +64,19 @@ impl PortRange {
     pub fn get_address(&self, index: usize) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.base_port + 1 + index as u16).into()
     }
+}
+
+/// A range of thousands of ports cannot avoid the blocked ones, and is not for a browser.
+fn is_usable_range(base_port: u16, port_count: u16) -> bool {
+    let ports = base_port + 1..=base_port.saturating_add(port_count);
+    *ports.end() < FREE_PORTS.end
+        && (port_count > 1000 || !BLOCKED_PORTS.iter().any(|port| ports.contains(port)))
+}
+
+#[test]
+fn chooses_no_port_that_browsers_block() {
+    assert_eq!(
+        [3638, 3639, 3658, 3659].map(|port| is_usable_range(port, 20)),
+        [true, false, false, true]
+    );
 }
