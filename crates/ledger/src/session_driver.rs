@@ -13,12 +13,14 @@ use leasehold_ledger_core::{Command, ConnectionId, ReadBatchId, Session, View};
 use leasehold_os::read_clock;
 use leasehold_protocol::limits::{BLOCK_TIME, MAX_TOKEN_BYTES};
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
-use leasehold_protocol::{Answer, Consistency, Error, Height, Query, Time};
+use leasehold_protocol::{
+    Answer, Consistency, Error, Height, Query, START_HEIGHT_CONSISTENCY, Time,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::NodeHandle;
 use crate::answer_budget::UNRESERVED_ANSWER_BYTES;
-use crate::archive::{HistoryQueries, START_HEIGHT_CONSISTENCY};
+use crate::archive::HistoryQueries;
 use crate::forwarded_listings::{ForwardedListings, PageRequest};
 
 pub(crate) struct SessionDriver {

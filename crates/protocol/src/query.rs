@@ -25,6 +25,11 @@ pub enum Consistency {
     AtHeight(Height),
 }
 
+/// A history query with this consistency asks where the latest history started. The answer is at
+/// height 0, and has that as its `oldest_height`. Release 0.2.0 refuses it as invalid, so the request
+/// needs no new `WIRE_VERSION`.
+pub const START_HEIGHT_CONSISTENCY: Consistency = Consistency::AtHeight(Height::MAX);
+
 /// Each variant is answered by the `Answer` variant that its comment names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {

@@ -17,7 +17,9 @@ use std::time::Duration;
 use balancer::Discovery;
 use deadline::Deadline;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse, RequestId};
-use leasehold_protocol::{Body, Error, Height, NodeIndex, Query, SigningKey, Time, WatchFilter};
+use leasehold_protocol::{
+    Answer, Body, Error, Height, NodeIndex, Query, SigningKey, Time, WatchFilter,
+};
 use nodes::{Nodes, PROBE_INTERVAL};
 pub(crate) use nodes::{Pool, describe_cause};
 use queries::Queries;
@@ -299,6 +301,11 @@ impl Ledger {
         let now = environment.now;
         match response {
             LedgerResponse::Answer { id, height, answer } => {
+                if let (Height::ZERO, Answer::History(page)) = (height, &answer)
+                    && queries.handle_history_start(environment, (node, id), page.oldest_height)
+                {
+                    return;
+                }
                 nodes.confirm_height(now, height);
                 nodes.observe_result(node);
                 queries.handle_answer(environment, nodes, node, id, Reply::Answer(height, answer));

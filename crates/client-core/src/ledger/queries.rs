@@ -6,7 +6,8 @@ use std::time::Duration;
 use leasehold_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use leasehold_protocol::wire::{LedgerRequest, RequestId, encode_value};
 use leasehold_protocol::{
-    Consistency, Error, NodeIndex, Time, check_limit, create_no_archive_error,
+    Consistency, Error, Height, HistoryQuery, NodeIndex, Query, START_HEIGHT_CONSISTENCY, Time,
+    check_limit, create_no_archive_error,
 };
 
 use super::{Deadline, Nodes, OVERLOAD_SCHEDULE, Pool, UNAVAILABLE_SCHEDULE, collect_ids};
@@ -32,6 +33,10 @@ struct PendingQuery {
     gap_retry_count: usize,
     /// The archives that lack the history. The query waits for the others until its timeout.
     gap_archives: Vec<NodeIndex>,
+    /// The height that a history query continues from.
+    history_height: Option<Height>,
+    /// The `oldest` of the last `Gap`.
+    oldest_height: Height,
     choice: NodeChoice,
     options: RequestOptions,
     deadline: Deadline,
@@ -77,8 +82,12 @@ impl Queries {
         if let Err(error) = check_limit(subject, encoding.len(), MAX_REQUEST_FRAME_BYTES) {
             return environment.fail_request(id, error);
         }
+        let mut history_height = None;
         let (consistency, pool) = match request {
             LedgerRequest::Query { consistency, query, .. } => {
+                if let Query::History(query) = query {
+                    history_height = query.get_height();
+                }
                 (*consistency, Pool::for_query(query))
             }
             _ => (Consistency::Linearizable, Pool::Ledger),
@@ -95,6 +104,8 @@ impl Queries {
             pool,
             gap_retry_count: if may_lack_height { pool_size } else { 0 },
             gap_archives: Vec::new(),
+            history_height,
+            oldest_height: Height::ZERO,
             choice,
             options,
             deadline: Deadline::new(environment.now + options.timeout),
@@ -124,6 +135,23 @@ impl Queries {
             nodes.observe_read(environment.now, node);
         }
         self.complete_query(environment, id, Ok(answer));
+    }
+
+    /// Takes a page of history at height 0. Returns false if `node` was asked for such a page, and
+    /// not for the history's start. No archive has a height before that start.
+    pub fn handle_history_start(
+        &mut self,
+        environment: &mut Environment,
+        (node, id): (NodeIndex, RequestId),
+        start_height: Height,
+    ) -> bool {
+        let Some(query) = self.pending.get(&id) else { return true };
+        let is_start = query.gap_archives.contains(&node);
+        if is_start && query.history_height < Some(start_height) {
+            let error = Error::Gap { oldest: query.oldest_height.0 };
+            self.complete_query(environment, id, Err(error.into()));
+        }
+        is_start
     }
 
     pub fn complete_query(
@@ -174,15 +202,23 @@ impl Queries {
                     && !matches!(query.choice, NodeChoice::Only(_))
                     && query.gap_archives.is_empty()
             }
-            Error::Gap { .. }
+            Error::Gap { oldest }
                 if query.pool == Pool::Archives && !matches!(query.choice, NodeChoice::Only(_)) =>
             {
                 query.gap_archives.push(node);
-                if query.choose_other_archive(nodes).is_none() {
+                query.oldest_height = Height(oldest);
+                let precedes_restore = (query.history_height)
+                    .is_some_and(|it| it.get_generation() < Height(oldest).get_generation());
+                if precedes_restore || query.choose_other_archive(nodes).is_none() {
                     return self.complete_query(environment, id, Err(error.into()));
                 }
-                // An archive that is lost for good must not keep a consumer from starting again.
-                query.last_refusal = Some(error);
+                // A silent archive may retain the changes, unless the history has started again.
+                query.last_refusal = query.history_height.is_none().then_some(error);
+                if query.history_height.is_some()
+                    && let Some(connection) = nodes.get_connection(node)
+                {
+                    environment.network.send(connection, &create_start_query(id));
+                }
                 return query.send_copy(environment, nodes);
             }
             Error::Gap { .. }
@@ -263,6 +299,12 @@ impl Queries {
             now < query.deadline.get_time()
         });
     }
+}
+
+fn create_start_query(id: RequestId) -> LedgerRequest {
+    let query =
+        HistoryQuery::Records { prefix: String::new(), height: None, after_key: None, limit: 1 };
+    LedgerRequest::Query { id, consistency: START_HEIGHT_CONSISTENCY, query: Query::History(query) }
 }
 
 impl PendingQuery {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use leasehold_client_core::{ChangeCursor, Peer, ReadOptions, RequestOptions};
+use leasehold_protocol::limits::GENERATION_HEIGHTS;
 use leasehold_protocol::wire::{LedgerRequest, LedgerResponse};
 use leasehold_protocol::{
     Answer, ChainId, Change, ChangeBlock, ChangeCause, ChangePage, Error, Height, HistoryQuery,
-    NodeIndex, Query,
+    NodeIndex, Query, START_HEIGHT_CONSISTENCY,
 };
 
 use crate::fixture::Fixture;
@@ -142,29 +143,49 @@ fn stays_with_one_archive_until_it_refuses_or_is_silent() {
     assert_eq!(fixture.count_ledger_connections(), ARCHIVES.len());
 }
 
-#[test]
-fn reports_a_gap_only_after_it_has_asked_every_archive() {
-    let fixture = &mut create_fixture();
-    request_changes(fixture);
-    let mut asked = Vec::new();
-    while fixture.find_pending_query().is_some() {
-        assert!(fixture.core.poll_reply().is_none());
-        asked.push(answer_request(fixture, Some(Error::Gap { oldest: 9 })));
-    }
-    assert!(ARCHIVES.iter().all(|node| asked.contains(node)), "{asked:?}");
-    assert_eq!(take_error_code(fixture), Some("gap"));
+/// The first archive refuses with a gap, and then says that the history started at `start_height`.
+/// The other one has the query, and has not answered.
+fn refuse_with_gap(start_height: u64) -> (Fixture, NodeIndex) {
+    let mut fixture = create_fixture();
+    request_changes(&mut fixture);
+    let node = answer_request(&mut fixture, Some(Error::Gap { oldest: 9 }));
+    let index = fixture.requests.iter().position(|(_, target, request)| {
+        *target == node
+            && matches!(request, LedgerRequest::Query { consistency: START_HEIGHT_CONSISTENCY, .. })
+    });
+    let request = fixture.requests.extract_if(index.unwrap().., |_| true).next();
+    let Some((connection, _, LedgerRequest::Query { id, .. })) = request else { unreachable!() };
+    let page = ChangePage { oldest_height: Height(start_height), ..create_page(&[], 0, None) };
+    let (height, answer) = (Height::ZERO, Answer::History(page));
+    fixture.send_from_ledger(connection, LedgerResponse::Answer { id, height, answer });
+    (fixture, node)
 }
 
 #[test]
-fn waits_for_a_silent_archive_before_it_reports_a_gap() {
-    let fixture = &mut create_fixture();
-    request_changes(fixture);
-    let short_archive = answer_request(fixture, Some(Error::Gap { oldest: 9 }));
+fn reports_a_gap_only_after_it_has_asked_every_archive() {
+    let (mut fixture, first_archive) = refuse_with_gap(0);
+    assert!(fixture.core.poll_reply().is_none());
+    assert_ne!(answer_request(&mut fixture, Some(Error::Gap { oldest: 9 })), first_archive);
+    assert_eq!(take_error_code(&mut fixture), Some("gap"));
+}
+
+#[test]
+fn reports_no_gap_while_a_silent_archive_may_retain_the_height() {
+    let (mut fixture, short_archive) = refuse_with_gap(1);
     fixture.silent_nodes.remove(&short_archive);
     // The fixture would panic if that archive got the query again.
     fixture.advance_time(Duration::from_secs(29));
     assert!(fixture.core.poll_reply().is_none());
     fixture.advance_time(Duration::from_secs(2));
+    assert_eq!(take_error_code(&mut fixture), Some("unavailable"));
+}
+
+#[test]
+fn reports_a_gap_at_once_for_a_height_before_a_new_history_or_a_restore() {
+    assert_eq!(take_error_code(&mut refuse_with_gap(2).0), Some("gap"));
+    let fixture = &mut create_fixture();
+    request_changes(fixture);
+    answer_request(fixture, Some(Error::Gap { oldest: GENERATION_HEIGHTS }));
     assert_eq!(take_error_code(fixture), Some("gap"));
 }
 

@@ -28,7 +28,7 @@ pub(crate) use self::log_retention::{configure_log_retention, retain_unarchived_
 pub(crate) use self::queries::HistoryQueries;
 use self::readers::Readers;
 use self::recordings::RecordingsHandle;
-pub(crate) use self::start_heights::{START_HEIGHT_CONSISTENCY, StartHeights};
+pub(crate) use self::start_heights::StartHeights;
 use crate::NodeHandle;
 use crate::unsent_budget::UnsentBudget;
 

@@ -193,7 +193,7 @@ impl ArchiveClient {
             after_key: None,
             limit: 1,
         };
-        let page = self.fetch_page(super::START_HEIGHT_CONSISTENCY, query).await;
+        let page = self.fetch_page(leasehold_protocol::START_HEIGHT_CONSISTENCY, query).await;
         page.map(|page| page.oldest_height).map_err(convert_error)
     }
 

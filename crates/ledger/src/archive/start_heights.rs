@@ -10,14 +10,11 @@ use std::{fs, io, thread};
 
 use leasehold_archive::StartRegistry;
 use leasehold_config::{LedgerConfig, PUBLIC_FILE_MODE, write_durable_file};
-use leasehold_protocol::{ChainId, ChangePage, Consistency, Error, Height};
+use leasehold_protocol::{ChainId, ChangePage, Error, Height};
 use tokio::task::block_in_place;
 
 use super::peers::{ArchiveClient, create_clients, create_voter_clients};
 
-/// A history query with this consistency asks for the start height. Release 0.2.0 refuses it as
-/// invalid, so the request needs no new `WIRE_VERSION`.
-pub(crate) const START_HEIGHT_CONSISTENCY: Consistency = Consistency::AtHeight(Height::MAX);
 const FILE_NAME: &str = "history-start";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A voter polls a new archive only after its own restart, which may wait for that archive.
