@@ -86,7 +86,10 @@ impl LockTerms {
 fn collect_added_keys<I: Iterator<Item: AsRef<str>>>(keys: I) -> Result<KeyList> {
     let mut keys = Vec::from_iter(keys);
     let type_name = std::any::type_name::<I>();
-    if HASH_TABLE_MODULES.iter().any(|module| type_name.contains(module)) {
+    // The TypeScript SDK's core passes only lists, and the sort would enlarge its bundle.
+    if cfg!(not(target_family = "wasm"))
+        && HASH_TABLE_MODULES.iter().any(|module| type_name.contains(module))
+    {
         keys.sort_by(|left, right| left.as_ref().cmp(right.as_ref()));
     }
     Ok(KeyList::new(keys)?)
