@@ -106,10 +106,12 @@ impl PrincipalChanges {
             }
         }
         let mut edits = diff_principals(&previous, &principals);
-        // A later host with a removed one's name must not revive its key. The edit is separate,
+        // A later principal with a removed one's name must not revive its key. The edit is separate,
         // because it fails if the key has been withdrawn already.
-        for Principal { name, .. } in previous {
-            let path = directory.join("nodes").join(&name).join(SIGNING_KEY_FILE);
+        for Principal { name, permissions, .. } in previous {
+            let parent =
+                if permissions.contains(&Permission::Execute) { "nodes" } else { "profiles" };
+            let path = directory.join(parent).join(&name).join(SIGNING_KEY_FILE);
             if principals.iter().all(|other| other.name != name) && path.try_exists()? {
                 let (keys, permissions) =
                     (vec![load_signing_key(&path)?.get_public_key()], Vec::new());

@@ -53,15 +53,14 @@ struct Bucket {
 }
 
 /// Divides `quota` evenly, except that no debt gets more than it needs.
-fn repay_debts<K: Ord>(debts: &mut BTreeMap<K, u64>, mut quota: u64) {
-    let mut sorted_debts: Vec<_> = debts.values_mut().collect();
+fn repay_debts<'a>(debts: impl Iterator<Item = &'a mut u64>, mut quota: u64) {
+    let mut sorted_debts: Vec<_> = debts.collect();
     sorted_debts.sort_unstable();
     for (debt_count, debt) in (1..=sorted_debts.len() as u64).rev().zip(sorted_debts) {
         let repaid = (quota / debt_count).min(*debt);
         *debt -= repaid;
         quota -= repaid;
     }
-    debts.retain(|_, debt| *debt > 0);
 }
 
 impl Bucket {
@@ -74,9 +73,17 @@ impl Bucket {
     fn begin_block(&mut self, block_quota: u64, max_total_debt: u64) {
         (self.block_quota, self.max_total_debt) = (block_quota, max_total_debt);
         self.total_debt = self.total_debt.saturating_sub(block_quota);
-        let flow_quota = self.get_flow_quota();
-        repay_debts(&mut self.class_debts, block_quota);
-        repay_debts(&mut self.debts, flow_quota);
+        repay_debts(self.class_debts.values_mut(), block_quota);
+        // The classes share the flows' quota first, so that the many flows of one starve no other.
+        let mut sums = BTreeMap::<Class, u64>::new();
+        self.debts.iter().for_each(|(flow, debt)| *sums.entry(flow.0).or_default() += debt);
+        let mut remainders = sums.clone();
+        repay_debts(remainders.values_mut(), self.get_flow_quota());
+        for (class, sum) in sums {
+            let flows = self.debts.iter_mut().filter(|(flow, _)| flow.0 == class);
+            repay_debts(flows.map(|(_, debt)| debt), sum - remainders[&class]);
+        }
+        self.debts.retain(|_, debt| *debt > 0);
     }
 
     /// The class that is served first can fill the bucket in every block, so that stops no class
