@@ -226,6 +226,8 @@ pub fn run_ledger(
 
     let result = client_runtime.block_on(wait_for_shutdown(&node, failure, has_chain_started));
     node.0.replication.stop();
+    // A task that has moved there still polls timers of the HTTP runtime, which panic after its end.
+    drop(watch_runtime);
     result
 }
 
