@@ -193,8 +193,6 @@ class DelegateOptions(HandleOptions, total=False):
 def convert_options(method: str, options: Mapping[str, Any], declaration: type) -> Fields:
     """Returns the native arguments for the `options` of `method`, which `declaration` lists."""
     fields: Fields = {}
-    if method != "join" and options.get("slot", 0) is None:
-        fields["read_only"] = True
     for name, value in options.items():
         if name not in declaration.__annotations__:
             raise TypeError(f"{method}() got an unexpected keyword argument {name!r}")
@@ -206,4 +204,6 @@ def convert_options(method: str, options: Mapping[str, Any], declaration: type) 
             fields[name] = encode_transaction(value)
         else:
             fields[name] = convert_key_set(value) if name in ("public", "readable") else value
+    if method != "join" and options.get("slot", 0) is None:
+        fields["read_only"] = True
     return fields
