@@ -51,6 +51,12 @@ internal static unsafe class Values
         }
     }
 
+    /// <summary>Whether the order of <paramref name="keys"/> depends on hashes, which differ between processes. That of a HashSet or a Dictionary is the order of insertion.</summary>
+    private static bool HasUnstableOrder(IEnumerable<string> keys) =>
+        keys is ISet<string> and not (HashSet<string> or SortedSet<string>)
+        // The type of its Keys is a private iterator.
+        || keys.GetType().FullName!.StartsWith("System.Collections.Immutable.ImmutableDictionary`", StringComparison.Ordinal);
+
     /// <summary>The caller owns the returned tree. An error names the field <paramref name="name"/>.</summary>
     public static IntPtr CreateValue(object? value, string name = "input") => value switch
     {
@@ -69,8 +75,8 @@ internal static unsafe class Values
             foreach (var (field, item) in fields)
                 if (item != null) leasehold_set_field(map, field, CreateValue(item, field));
         }),
-        // Their order differs between processes, and a repeated request must equal the first. A HashSet's is that of insertion.
-        ISet<string> keys and not (HashSet<string> or SortedSet<string>) => CreateValue(keys.OrderBy(key => key, StringComparer.Ordinal), name),
+        // A repeated request must equal the first.
+        IEnumerable<string> keys when HasUnstableOrder(keys) => CreateValue(keys.OrderBy(key => key, StringComparer.Ordinal), name),
         IEnumerable items => FillContainer(leasehold_create_list(), list =>
         {
             foreach (var item in items) leasehold_append_item(list, CreateValue(item, name));
