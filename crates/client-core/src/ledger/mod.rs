@@ -178,7 +178,7 @@ impl Ledger {
             &mut self.watch_nodes,
             filter,
             credential,
-            after_height,
+            (after_height, self.watch_starts.take_max_start(after_height)),
         )
     }
 

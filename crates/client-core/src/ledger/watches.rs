@@ -28,6 +28,8 @@ struct Watch {
     credential: Option<Credential>,
     /// The last delivered block.
     height: Height,
+    /// Until the first block, the greatest height to which `Unauthorized` may raise `height`.
+    max_start: Height,
     node: Option<NodeIndex>,
     /// It was sending a large block, so it keeps that one for longer than the other nodes do.
     retaining_node: Option<NodeIndex>,
@@ -61,7 +63,7 @@ impl Watches {
         nodes: &mut Nodes,
         filter: WatchFilter,
         credential: Option<Credential>,
-        height: Height,
+        (height, max_start): (Height, Height),
     ) -> RequestId {
         let request = environment.allocate_request_id();
         if let WatchFilter::Prefix(prefix) = &filter
@@ -77,6 +79,7 @@ impl Watches {
             filter,
             credential,
             height,
+            max_start,
             node: None,
             retaining_node: None,
             has_gap: false,
@@ -128,7 +131,7 @@ impl Watches {
             Err(_) => return self.restart_watch(environment, nodes, id),
         };
         if block.height == watch.height + 1 {
-            (watch.height, watch.refusal_count) = (block.height, 0);
+            (watch.height, watch.max_start, watch.refusal_count) = (block.height, block.height, 0);
             (watch.timeout_count, watch.overload_time) = (0, None);
             (watch.retry_at, watch.backoff) = (environment.now + BLOCK_TIMEOUT, Backoff::default());
             environment.replies.push_back((watch.request, Ok(Reply::Block(block))));
@@ -165,6 +168,11 @@ impl Watches {
                 if matches!(watch.credential, Some(Credential::Owner(_))) =>
             {
                 nodes.raise_height(environment.now, height);
+                return self.send_watch(environment, nodes, watch);
+            }
+            // One block at a time, since each of them may have a write that followed the call.
+            Error::Unauthorized(_) if watch.height < watch.max_start => {
+                (watch.height, watch.refusal_count) = (watch.height + 1, 0);
                 return self.send_watch(environment, nodes, watch);
             }
             error => return environment.fail_request(watch.request, error),

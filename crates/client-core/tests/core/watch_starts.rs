@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use leasehold_client_core::{Reply, RequestOptions};
 use leasehold_protocol::limits::BLOCK_TIME;
-use leasehold_protocol::{Body, Height};
+use leasehold_protocol::wire::LedgerResponse;
+use leasehold_protocol::{Body, Error, Height, WatchFilter};
 
 use crate::fixture::{Fixture, STEP};
 
@@ -35,6 +36,31 @@ fn later_submission_waits_for_a_prompt_answer() {
     fixture.advance_time(STEP);
     let expected = (Some(fixture.get_height()), 1);
     assert_eq!((poll_start(&mut fixture), fixture.submissions.len()), expected);
+}
+
+/// Refuses each request of a watch from `start` until the watch fails. Returns their count.
+fn refuse_watch(fixture: &mut Fixture, start: Height) -> u64 {
+    let mut request_count = 0;
+    fixture.core.start_watch(fixture.now, WatchFilter::Prefix(String::new()), None, start);
+    fixture.advance_time(STEP);
+    while let Some((_, connection, id)) = fixture.watches.pop_front() {
+        request_count += 1;
+        let error = Error::Unauthorized("the token's rights have changed".to_owned());
+        fixture.send_from_ledger(connection, LedgerResponse::Refused { id, error });
+        fixture.exchange_messages();
+    }
+    assert!(matches!(fixture.core.poll_reply(), Some((_, Err(_)))));
+    request_count
+}
+
+#[test]
+fn only_a_lowered_start_is_raised_after_unauthorized() {
+    let mut fixture = start_watch_and_submission(20 * STEP);
+    fixture.advance_time(20 * STEP);
+    let (start, answer_height) = (poll_start(&mut fixture).unwrap(), fixture.get_height());
+    assert!(start < answer_height);
+    assert_eq!(refuse_watch(&mut fixture, start), answer_height.0 - start.0 + 1);
+    assert_eq!(refuse_watch(&mut fixture, start), 1);
 }
 
 #[test]
