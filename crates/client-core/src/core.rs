@@ -366,6 +366,16 @@ impl Core {
         self.handles.get_mut(id)?.acknowledge_rollback()
     }
 
+    /// Makes a handle whose delegation is resumable report that one's last checkpoint as a `Snapshot`.
+    pub fn request_final_state(&mut self, now: Time, id: HandleId) {
+        self.update_handle(now, id, |handle, _| handle.request_final_state());
+    }
+
+    /// Only a relay answers reads between a delegation's end and its successor's `Opened`.
+    pub fn is_relayed(&self, id: HandleId) -> bool {
+        self.handles.get(id).is_some_and(Handle::is_relayed)
+    }
+
     /// Returns the `delegation` of the handle's last rollback, or 0. Each rollback raises it.
     pub fn get_last_rolled_back(&self, id: HandleId) -> DelegationNumber {
         self.handles.get(id).map_or(DelegationNumber(0), Handle::get_last_rolled_back)

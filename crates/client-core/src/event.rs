@@ -61,8 +61,8 @@ pub enum Event {
     Replayed { first: TransactionNumber, last: TransactionNumber, delegation: DelegationNumber },
     /// A transaction of any writer, for a subscribed handle. See [`State::apply_update`].
     Update(Update),
-    /// The subscriber has missed updates. If it had no connection, the next event is an `Opened` or a
-    /// `RolledBack` whose state includes them. If the event stream was full, a read gives the current
+    /// The subscriber has missed updates. If it had no connection, the next event is an `Opened`, a
+    /// `RolledBack` or a `Snapshot` whose state includes them. If the event stream was full, a read gives the current
     /// state. Directly after `Ended`, it may have missed the last ones, which the ledger's records have.
     UpdatesDropped,
     /// Another slot has got or lost its connected holder. The events of one slot alternate, and
@@ -71,7 +71,8 @@ pub enum Event {
     /// It arrives at most once, in order with the updates. `writer` is `None` for the program, and
     /// for an owner without a slot.
     Message { writer: Option<SlotIndex>, payload: Bytes },
-    /// The answer to a read of the applied state.
+    /// The answer to a read of the applied state. After `Ended`, a subscriber that has missed the updates
+    /// of its own transactions gets the last checkpoint without a read, before their `Applied`.
     Snapshot(Arc<State>),
     /// The connection state changed. A handle that has opened starts as `Connected`.
     Connection(ConnectionState),

@@ -64,7 +64,7 @@ impl Handle {
 
     /// Returns the kept state, or null.
     pub fn acknowledge_rollback(&mut self) -> Value {
-        let rollback = self.delegation.as_ref().and_then(Delegation::acknowledge_rollback);
+        let rollback = self.delegation.as_ref().and_then(Delegation::take_rollback);
         let Some(rollback) = rollback else { return Value::Null };
         let value = rollback.state.to_value();
         let reverted_delegation = rollback.delegation;
@@ -83,6 +83,13 @@ impl Handle {
             self.deferred_events = deferred_events;
             return;
         }
+        match (&event, &self.delegation) {
+            (&Replayed { first, .. }, _) => self.discard_replayed_acknowledgements(first),
+            (Ended(_), Some(delegation)) if !self.deferred_events.is_empty() => {
+                delegation.request_final_state();
+            }
+            _ => {}
+        }
         // No state will follow, or the next one replaces that of the deferred transactions.
         if matches!(
             event,
@@ -97,6 +104,19 @@ impl Handle {
             self.is_stale = false;
             output.append(&mut self.deferred_events);
         }
+    }
+
+    /// The successor's first state lacks the transactions from `first` on. The replay acknowledges them
+    /// again, after their updates.
+    fn discard_replayed_acknowledgements(&mut self, first: TransactionNumber) {
+        self.deferred_events.retain_mut(|event| {
+            let is_replayed = event.kind == EventKind::Applied && event.last >= first;
+            if is_replayed && event.first < first {
+                event.sequence -= if event.is_sequence_exact { event.last + 1 - first } else { 0 };
+                event.last = first - 1;
+            }
+            !is_replayed || event.first < first
+        });
     }
 
     fn append_events(&mut self, id: u64, event: client::Event, output: &mut VecDeque<Event>) {
@@ -316,6 +336,30 @@ mod tests {
         let events = vec![client::Event::UpdatesDropped, applied.clone(), snapshot, applied];
         let expected = ["updates_dropped", "state_replaced", "Applied", "Applied"];
         assert_eq!(translate_events(&mut open_subscriber(), events), expected);
+    }
+
+    #[test]
+    fn defers_a_replayed_acknowledgement_until_the_successor_repeats_it() {
+        let create_applied = |first, count: u32, delegation| client::Event::Applied {
+            first,
+            count,
+            delegation: DelegationNumber(delegation),
+            last_sequence: Sequence(first + u64::from(count) - 1),
+            is_sequence_exact: true,
+        };
+        let events = [
+            client::Event::UpdatesDropped,
+            create_applied(1, 2, 1),
+            create_applied(3, 1, 1),
+            client::Event::Replayed { first: 2, last: 3, delegation: DelegationNumber(2) },
+            client::Event::Opened(create_state(1).into()),
+            create_applied(2, 2, 2),
+        ];
+        let (mut handle, mut output) = (open_subscriber(), VecDeque::new());
+        events.into_iter().for_each(|event| handle.translate_event(1, event, &mut output));
+        let applied = output.iter().filter(|event| event.kind == EventKind::Applied);
+        let ranges = applied.map(|it| (it.first, it.last, it.delegation, it.sequence));
+        assert_eq!(Vec::from_iter(ranges), [(1, 1, 1, 1), (2, 3, 2, 3)]);
     }
 
     #[test]

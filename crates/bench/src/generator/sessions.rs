@@ -203,7 +203,8 @@ impl<'a> Generator<'a> {
                 {
                     match result {
                         Ok(handle) => {
-                            handle.acknowledge_rollback();
+                            // The checker needs the stream's events unchanged.
+                            handle.take_rollback();
                             writer.handle = Some(handle);
                         }
                         Err(error) => {
@@ -296,7 +297,12 @@ impl<'a> Generator<'a> {
         let follows_end =
             std::mem::replace(&mut writer.has_just_ended, matches!(event, client::Event::Ended(_)));
         if std::mem::take(&mut writer.expects_state)
-            && !matches!(event, client::Event::Opened(_) | client::Event::RolledBack { .. })
+            && !matches!(
+                event,
+                client::Event::Opened(_)
+                    | client::Event::RolledBack { .. }
+                    | client::Event::Snapshot(_)
+            )
         {
             self.output.statistics.add_failure("a connected subscriber's updates were dropped");
         }
@@ -371,7 +377,7 @@ impl<'a> Generator<'a> {
                 session.departures.clear();
                 let was_acknowledged = first <= last.min(writer.answered_count);
                 writer.answered_count = writer.answered_count.max(last);
-                writer.handle.as_ref().map(Delegation::acknowledge_rollback);
+                writer.handle.as_ref().map(Delegation::take_rollback);
                 session.is_finishing &= writer_index != 0;
                 let sequence = rollback.state.sequence;
                 if first <= last {

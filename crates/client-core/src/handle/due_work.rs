@@ -204,6 +204,9 @@ impl Handle {
         if self.outcomes.recovery == Recovery::RollbackToCheckpoint {
             return self.start_fetch(context, Query::Checkpoint(self.outcomes.delegation));
         }
+        if *continuation == Continuation::Resumable && self.outcomes.is_awaiting_state() {
+            self.start_fetch(context, Query::Checkpoint(self.outcomes.delegation));
+        }
         match (continuation, &self.startup) {
             _ if is_closing => self.advance_closing(context),
             (Continuation::Successor(assignment), _) => self.start_delegation(context, *assignment),

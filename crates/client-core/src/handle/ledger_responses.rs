@@ -18,7 +18,7 @@ use super::{Admission, Handle, Phase, Startup};
 use crate::context::Context;
 use crate::credential::Credential;
 use crate::responses::Response;
-use crate::{Conflict, Error, Event, Records, Result, State};
+use crate::{Conflict, ConnectionState, Error, Event, Records, Result, State};
 
 impl Credential {
     /// Returns the filter that the executor applies for this credential. The handle applies it to
@@ -220,11 +220,14 @@ impl Handle {
         }
     }
 
-    /// Handles the latest delegation of an origin, the kept state of a rollback, or the ledger's
-    /// records after a conflict.
+    /// Handles the latest delegation of an origin, the kept state of a rollback, the final state
+    /// that deferred outcomes wait for, or the ledger's records after a conflict.
     fn handle_fetch(&mut self, context: &mut Context, height: Height, answer: Answer) {
         let delegation = self.outcomes.delegation;
         let is_rolling_back = self.outcomes.recovery == Recovery::RollbackToCheckpoint;
+        let is_final_state = matches!(self.phase, Phase::Ended(_))
+            && self.outcomes.is_awaiting_state()
+            && self.requests.fetched_checkpoint == Some(delegation);
         match (answer, &self.phase) {
             (Answer::Delegations(mut found), Phase::Locating { .. }) => match found.pop().flatten()
             {
@@ -242,8 +245,10 @@ impl Handle {
                 self.requests.allows_replay = Some(allows_replay);
             }
             (Answer::Checkpoint(_), _)
-                if self.requests.fetched_checkpoint != self.outcomes.get_awaited_checkpoint() => {}
-            (Answer::Checkpoint(base), _) if !is_rolling_back => {
+                if !is_final_state
+                    && self.requests.fetched_checkpoint
+                        != self.outcomes.get_awaited_checkpoint() => {}
+            (Answer::Checkpoint(base), _) if !is_rolling_back && !is_final_state => {
                 self.handle_replay_base(context, base);
             }
             // A closing handle may have asked while the delegation was still committing or adding keys.
@@ -252,7 +257,7 @@ impl Handle {
             (Answer::Checkpoint(Some(state)), _) if state.is_redacted => {
                 self.requests.redacted_tokens.extend(self.requests.fetch_token.take());
                 if self.find_fetch_token().is_none() {
-                    self.roll_back_without_state(context, state.sequence);
+                    self.handle_missing_state(context, state.sequence);
                 }
             }
             (Answer::Checkpoint(Some(mut state)), _) => {
@@ -260,11 +265,14 @@ impl Handle {
                     state = filter.filter_checkpoint(&state);
                 }
                 let state = State::from_checkpoint(delegation, state);
+                if is_final_state {
+                    return self.outcomes.report_final_state(&mut context.environment, state);
+                }
                 self.outcomes.report_rollback(&mut context.environment, state);
                 self.reopen_stopped_channel(context);
             }
             (Answer::Checkpoint(None), Phase::Ended(info)) => {
-                self.roll_back_without_state(context, info.committed_sequence);
+                self.handle_missing_state(context, info.committed_sequence);
             }
             // A closing handle may ask before its poll has found the end, and so the outcomes.
             (Answer::Checkpoint(None), _) => {
@@ -306,7 +314,13 @@ impl Handle {
         }
     }
 
-    fn roll_back_without_state(&mut self, context: &mut Context, sequence: Sequence) {
+    /// The ledger no longer has the awaited checkpoint, or withholds it from an invalid token.
+    fn handle_missing_state(&mut self, context: &mut Context, sequence: Sequence) {
+        if self.outcomes.is_awaiting_state() {
+            self.outcomes.emit_deferred_events(&mut context.environment);
+            // It also releases the outcomes that the application has deferred.
+            return self.set_connection_state(context, ConnectionState::Disconnected);
+        }
         let error = Error::CheckpointExpired { delegation: self.outcomes.delegation, sequence };
         self.outcomes.reject_uncommitted(&mut context.environment, &error);
         self.close(context, error);

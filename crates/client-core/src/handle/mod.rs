@@ -278,6 +278,14 @@ impl Handle {
         self.outcomes.rollback.take()
     }
 
+    pub fn request_final_state(&mut self) {
+        self.outcomes.is_state_requested |= matches!(self.phase, Phase::Ended(_));
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.phase, Phase::Relayed(_))
+    }
+
     pub fn get_last_rolled_back(&self) -> DelegationNumber {
         self.outcomes.last_rolled_back
     }

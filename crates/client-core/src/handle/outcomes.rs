@@ -62,6 +62,8 @@ pub(super) struct Outcomes {
     /// Inferred acknowledgements whose updates the subscriber lacks, and the commits that follow them.
     /// Its next transaction would otherwise be computed from a state without its previous one.
     deferred_events: Vec<Event>,
+    /// The application defers such events itself, because its stream has dropped updates.
+    pub is_state_requested: bool,
     /// The `delegation` of the last rollback, or 0.
     pub last_rolled_back: DelegationNumber,
 }
@@ -81,6 +83,7 @@ impl Outcomes {
             last_ended: DelegationNumber(0),
             subscriber: None,
             deferred_events: Vec::new(),
+            is_state_requested: false,
             last_rolled_back: DelegationNumber(0),
         }
     }
@@ -96,9 +99,22 @@ impl Outcomes {
 
     /// The subscriber's state is current, or no transaction that is computed from it can be applied.
     pub fn emit_deferred_events(&mut self, environment: &mut Environment) {
+        self.is_state_requested = false;
         for event in std::mem::take(&mut self.deferred_events) {
             self.emit_event(environment, event);
         }
+    }
+
+    /// Returns whether outcomes wait for a state that no replay or rollback will supply.
+    pub fn is_awaiting_state(&self) -> bool {
+        (self.is_state_requested || !self.deferred_events.is_empty()) && !self.is_recovering()
+    }
+
+    /// `state` is the last checkpoint of a resumable delegation, which may never get a successor.
+    pub fn report_final_state(&mut self, environment: &mut Environment, state: State) {
+        self.report_skipped_updates(environment, &state);
+        self.emit_event(environment, Event::Snapshot(Arc::new(state)));
+        self.emit_deferred_events(environment);
     }
 
     /// Precedes each event that replaces a subscriber's state with `state`.

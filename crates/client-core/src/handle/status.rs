@@ -81,7 +81,7 @@ impl Handle {
             _ => return,
         };
         // The caller that awaits an acknowledgement may be the one that has to resume the delegation.
-        if state == ConnectionState::Disconnected {
+        if state == ConnectionState::Disconnected && (is_leaving || self.outcomes.is_recovering()) {
             self.outcomes.emit_deferred_events(&mut context.environment);
         }
         self.set_connection_state(context, state);

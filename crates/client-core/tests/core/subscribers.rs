@@ -62,6 +62,7 @@ fn take_state_events(fixture: &mut Fixture) -> Vec<&'static str> {
         Event::Applied { .. } => Some("applied"),
         Event::Committed { through: 1.., .. } => Some("committed"),
         Event::Opened(_) => Some("opened"),
+        Event::Snapshot(_) => Some("snapshot"),
         Event::RolledBack { .. } => Some("rolled_back"),
         _ => None,
     };
@@ -157,7 +158,31 @@ fn reports_an_inferred_acknowledgement_after_the_state_that_includes_it() {
 }
 
 #[test]
-fn reports_an_inferred_acknowledgement_to_an_owner_that_has_to_resume() {
+fn reports_an_inferred_acknowledgement_after_the_last_checkpoint_of_a_resumable_delegation() {
     let mut fixture = lose_acknowledgement(Some(|_| Continuation::Resumable));
+    let expected = ["updates_dropped", "updates_dropped", "snapshot", "applied", "committed"];
+    assert_eq!(take_state_events(&mut fixture), expected);
+}
+
+#[test]
+fn reports_an_inferred_acknowledgement_if_the_ledger_withholds_the_last_checkpoint() {
+    let mut fixture = lose_acknowledgement(Some(|fixture| {
+        fixture.has_checkpoints = false;
+        Continuation::Resumable
+    }));
     assert_eq!(take_state_events(&mut fixture), ["updates_dropped", "applied", "committed"]);
+}
+
+#[test]
+fn reports_the_last_checkpoint_once_on_request() {
+    let mut fixture = open_subscriber();
+    let (height, continuation) = (fixture.get_height(), Continuation::Resumable);
+    let end = End { height, is_reverted: false, reason: EndReason::Revoked, continuation };
+    fixture.delegations.get_mut(&1).unwrap().end = Some(end);
+    fixture.disconnect_executor();
+    fixture.advance_time(3 * BLOCK_TIME);
+    let (handle, _) = fixture.core.drain_events().last().unwrap();
+    fixture.core.request_final_state(fixture.now, handle);
+    fixture.advance_time(3 * BLOCK_TIME);
+    assert_eq!(take_state_events(&mut fixture), ["snapshot"]);
 }

@@ -265,9 +265,23 @@ impl Delegation {
     /// Returns the rollback that makes the handle refuse transactions, and accepts them again.
     ///
     /// The refusal keeps transactions that were computed from lost state off the successor, so
-    /// call this when the application replaces its state with the rollback's.
+    /// call this when the application replaces its state with the rollback's. Its stream then delivers
+    /// no earlier state: `UpdatesDropped` replaces the unread updates, and an unread `Opened` or
+    /// `RolledBack` has the kept state. Handle the events that you have already received first.
     pub fn acknowledge_rollback(&self) -> Option<Arc<Rollback>> {
-        self.get_driver().update_core(|core, _| core.acknowledge_rollback(self.get_id()))
+        self.driver.acknowledge_rollback(self.id)
+    }
+
+    /// For the C ABI, which removes the outdated states from the stream's events itself.
+    #[doc(hidden)]
+    pub fn take_rollback(&self) -> Option<Arc<Rollback>> {
+        self.driver.update_core(|core, _| core.acknowledge_rollback(self.id))
+    }
+
+    /// For the C ABI, whose outcomes wait for a state after dropped updates. A read needs an executor.
+    #[doc(hidden)]
+    pub fn request_final_state(&self) {
+        self.driver.update_core(|core, now| core.request_final_state(now, self.id));
     }
 
     /// Resumes the delegation if it is resumable, and returns the applied state once it is open.

@@ -7,6 +7,7 @@ mod host;
 #[cfg(feature = "native")]
 mod native;
 mod sleep;
+mod unread_states;
 mod waiters;
 
 use std::collections::VecDeque;
@@ -29,8 +30,8 @@ use waiters::{Stream, Waiters};
 pub(crate) use waiters::{StreamId, Ticket};
 
 use crate::{
-    Error, HandleOptions, ReadOptions, RequestOptions, Result, TaggedEvent, TransactionBuffer,
-    TransactionNumber,
+    Error, HandleOptions, ReadOptions, RequestOptions, Result, Rollback, TaggedEvent,
+    TransactionBuffer, TransactionNumber,
 };
 use leasehold_client_core::{
     CallResult, Core, CoreConfig, Credential, HandleId, Reply, SharedClaims, Submitted, Target,
@@ -274,8 +275,18 @@ impl Driver {
         let (sender, receiver) = oneshot::channel();
         self.update(|shared, now| {
             let id = shared.core.open_handle(now, target, credential, options);
-            shared.waiters.insert(id, Waiters::new(stream, sender));
+            let mut waiters = Waiters::new(stream, sender);
+            waiters.is_relayed = shared.core.is_relayed(id);
+            shared.waiters.insert(id, waiters);
             (id, receiver)
+        })
+    }
+
+    pub fn acknowledge_rollback(&self, id: HandleId) -> Option<Arc<Rollback>> {
+        self.update(|Shared { core, waiters, streams, .. }, _| {
+            let rollback = core.acknowledge_rollback(id)?;
+            waiters[id].discard_outdated_states(id, &rollback, streams);
+            Some(rollback)
         })
     }
 
@@ -454,7 +465,7 @@ impl Shared {
     fn deliver_outputs(&mut self) {
         for (id, event) in self.core.drain_events() {
             if let Some(waiters) = self.waiters.get_mut(id) {
-                waiters.deliver_event(event, &mut self.streams, &mut self.full_stream_count);
+                waiters.deliver_event(id, event, &mut self.streams, &mut self.full_stream_count);
             }
         }
         while let Some((id, result)) = self.core.poll_call_result() {

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
-use leasehold_client_core::CallKind;
+use leasehold_client_core::{CallKind, HandleId};
 use leasehold_protocol::{DelegationNumber, Sequence};
 use slotmap::SlotMap;
 use tokio::sync::oneshot::{self, Receiver, Sender};
 
-use crate::{Committed, Error, Event, Result, State, TaggedEvent, TransactionNumber};
+use super::unread_states::UnreadStates;
+use crate::{Committed, Error, Event, Result, Rollback, State, TaggedEvent, TransactionNumber};
 
 /// Beyond this many unread events, a stream's handles refuse transactions, and drop updates and messages.
 const STREAM_CAPACITY: usize = 1 << 20;
@@ -26,6 +27,7 @@ slotmap::new_key_type! {
 #[derive(Default)]
 pub(super) struct Stream {
     events: VecDeque<TaggedEvent>,
+    states: UnreadStates,
     waker: Option<Waker>,
     update_bytes: usize,
     pub is_full: bool,
@@ -38,7 +40,12 @@ impl Stream {
         full_stream_count: &mut usize,
         take: impl FnOnce(&mut VecDeque<TaggedEvent>) -> Option<T>,
     ) -> Poll<T> {
-        let first_bytes = self.events.front().map_or(0, |(_, event)| get_update_bytes(event));
+        if self.states.remove_outdated(&mut self.events) {
+            self.update_bytes = self.events.iter().map(|(_, event)| get_update_bytes(event)).sum();
+        }
+        let first = self.events.front().map(|(_, event)| event);
+        let first_bytes = first.map_or(0, get_update_bytes);
+        let has_first_state = first.is_some_and(UnreadStates::has_state);
         let Some(output) = take(&mut self.events) else {
             self.waker = Some(context.waker().clone());
             return Poll::Pending;
@@ -46,6 +53,7 @@ impl Stream {
         // `take` removes the first event or all of them.
         self.update_bytes =
             if self.events.is_empty() { 0 } else { self.update_bytes - first_bytes };
+        self.states.mark_read(has_first_state, self.events.is_empty());
         if self.is_full && self.events.len() < STREAM_CAPACITY {
             self.is_full = false;
             *full_stream_count -= 1;
@@ -92,16 +100,34 @@ pub(super) struct Futures {
 }
 
 /// Small, because every event looks it up. A handle that uses only its stream has no `futures`.
+#[derive(Default)]
 pub(super) struct Waiters {
     stream: Option<(StreamId, u64)>,
     futures: Option<Box<Futures>>,
+    /// The index of the last `RolledBack` among the stream's events that have a state.
+    rollback_index: u64,
     is_dropping_updates: bool,
+    pub is_relayed: bool,
+    /// The delegation has ended, and no relay serves the handle. A `Snapshot` then answers no read.
+    has_ended: bool,
 }
 
 impl Waiters {
     pub fn new(stream: Option<(StreamId, u64)>, open: Sender<Result<Arc<State>>>) -> Self {
         let futures = Futures { open: Some(open), ..Futures::default() };
-        Self { stream, futures: Some(Box::new(futures)), is_dropping_updates: false }
+        Self { stream, futures: Some(Box::new(futures)), ..Self::default() }
+    }
+
+    /// Keeps the stream from delivering the states that precede `rollback`, which is the last one.
+    pub fn discard_outdated_states(
+        &self,
+        id: HandleId,
+        rollback: &Arc<Rollback>,
+        streams: &mut SlotMap<StreamId, Stream>,
+    ) {
+        if let Some(stream) = self.stream.and_then(|(id, _)| streams.get_mut(id)) {
+            stream.states.add_acknowledgement(id, self.rollback_index, rollback);
+        }
     }
 
     pub fn get_futures(&mut self) -> &mut Futures {
@@ -132,11 +158,18 @@ impl Waiters {
     #[inline]
     pub fn deliver_event(
         &mut self,
+        id: HandleId,
         mut event: Event,
         streams: &mut SlotMap<StreamId, Stream>,
         full_stream_count: &mut usize,
     ) {
-        if let Some(futures) = &mut self.futures {
+        match event {
+            Event::Ended(_) => self.has_ended = !self.is_relayed,
+            Event::Started(_) | Event::Opened(_) => self.has_ended = false,
+            _ => {}
+        }
+        let is_final_state = self.has_ended && matches!(event, Event::Snapshot(_));
+        if let Some(futures) = self.futures.as_mut().filter(|_| !is_final_state) {
             if futures.open.is_some() && matches!(event, Event::Opened(_)) {
                 // No other future can exist before the handle has opened.
                 futures.resolve(&event);
@@ -165,6 +198,12 @@ impl Waiters {
                 (true, true) => return,
                 (false, true) => event = Event::UpdatesDropped,
                 (_, false) => stream.update_bytes += update.delta.len(),
+            }
+        }
+        if UnreadStates::has_state(&event) {
+            let index = stream.states.add_event(id);
+            if let Event::RolledBack { .. } = event {
+                self.rollback_index = index;
             }
         }
         stream.events.push_back((tag, event));
@@ -259,31 +298,99 @@ mod tests {
     use super::*;
     use crate::Update;
 
+    fn create_update() -> Event {
+        Event::Update(Update {
+            sequence: Sequence(1),
+            writer: None,
+            tick: None,
+            addition: None,
+            original_keys: KeyList::default(),
+            delta: Bytes::from_static(b"delta"),
+        })
+    }
+
+    fn create_state(sequence: u64) -> State {
+        State {
+            delegation: DelegationNumber(1),
+            sequence: Sequence(sequence),
+            is_committed: false,
+            keys: KeyList::default(),
+            key_table: Default::default(),
+            values: Default::default(),
+            versions: Vec::new(),
+        }
+    }
+
+    /// Reads the stream's events one at a time.
+    fn describe_events(stream: &mut Stream) -> Vec<String> {
+        let (context, mut names) = (&mut Context::from_waker(Waker::noop()), Vec::new());
+        while let Poll::Ready((_, event)) = stream.poll_events(context, &mut 0, VecDeque::pop_front)
+        {
+            names.push(match event {
+                Event::Opened(state) => format!("opened {}", state.sequence),
+                Event::RolledBack { rollback, .. } => {
+                    format!("rolled_back {}", rollback.state.sequence)
+                }
+                Event::Update(_) => "update".to_owned(),
+                event => format!("{event:?}"),
+            });
+        }
+        names
+    }
+
+    #[test]
+    fn delivers_no_state_that_precedes_an_acknowledged_rollback() {
+        let mut streams = SlotMap::<StreamId, _>::default();
+        let id = streams.insert(Stream::default());
+        let mut handles = SlotMap::<HandleId, Waiters>::default();
+        let [handle, other] =
+            [(); 2].map(|()| handles.insert(Waiters::new(Some((id, 0)), oneshot::channel().0)));
+        let [first, second] = [1, 2].map(|number| {
+            Arc::new(Rollback { delegation: DelegationNumber(number), state: create_state(number) })
+        });
+        let create_event = |rollback: &Arc<Rollback>| Event::RolledBack {
+            first: 1,
+            last: 0,
+            rollback: rollback.clone(),
+        };
+        for (source, event) in [
+            (handle, create_update()),
+            (handle, create_event(&first)),
+            (handle, Event::Opened(create_state(7).into())),
+            (other, create_update()),
+            (handle, Event::Snapshot(create_state(7).into())),
+            (handle, create_update()),
+            (handle, create_event(&second)),
+            (handle, create_update()),
+        ] {
+            handles[source].deliver_event(source, event, &mut streams, &mut 0);
+        }
+        handles[handle].discard_outdated_states(handle, &second, &mut streams);
+        let expected =
+            ["rolled_back 2", "opened 2", "update", "UpdatesDropped", "rolled_back 2", "update"];
+        assert_eq!(describe_events(&mut streams[id]), expected);
+    }
+
+    #[test]
+    fn final_state_answers_no_read() {
+        for has_ended in [false, true] {
+            let (sender, mut receiver) = oneshot::channel();
+            let mut waiters = Waiters { has_ended, ..Waiters::default() };
+            waiters.get_futures().reads.push_back(sender);
+            let event = Event::Snapshot(create_state(1).into());
+            waiters.deliver_event(HandleId::default(), event, &mut SlotMap::default(), &mut 0);
+            assert_eq!(receiver.try_recv().is_err(), has_ended);
+        }
+    }
+
     #[test]
     fn announces_dropped_updates_again_after_a_snapshot() {
         let mut streams = SlotMap::<StreamId, _>::default();
         let id = streams.insert(Stream { update_bytes: MAX_UPDATE_BYTES + 1, ..Stream::default() });
         let mut waiters = Waiters::new(Some((id, 0)), oneshot::channel().0);
-        let (sequence, keys) = (Sequence(1), KeyList::default());
-        let update = Event::Update(Update {
-            sequence,
-            writer: None,
-            tick: None,
-            addition: None,
-            original_keys: keys.clone(),
-            delta: Bytes::new(),
-        });
-        let snapshot = Event::Snapshot(Arc::new(State {
-            delegation: DelegationNumber(1),
-            sequence,
-            is_committed: false,
-            keys,
-            key_table: Default::default(),
-            values: Default::default(),
-            versions: Vec::new(),
-        }));
+        let (update, snapshot) = (create_update(), Event::Snapshot(create_state(1).into()));
         for event in [&update, &update, &snapshot, &update, &update] {
-            waiters.deliver_event(event.clone(), &mut streams, &mut 0);
+            waiters.deliver_event(HandleId::default(), event.clone(), &mut streams, &mut 0);
         }
         let events = Vec::from_iter(streams[id].events.iter().map(|(_, event)| event));
         assert!(

@@ -32,6 +32,8 @@ struct PendingRead {
 struct HandleHistory {
     /// The last sequence that the handle was shown.
     position: Option<(DelegationNumber, Sequence)>,
+    /// A snapshot is then the last checkpoint, and answers no read.
+    has_ended: bool,
     reads: VecDeque<PendingRead>,
     resumes: VecDeque<PendingRead>,
 }
@@ -128,7 +130,14 @@ impl Checker {
 
     /// `sender` is the process whose message caused the event, if one did.
     pub fn check_output(&mut self, handle: Handle, event: &Event, sender: Option<ProcessIndex>) {
-        if let (Event::Snapshot(state), Some(server)) = (event, sender)
+        let history = self.outputs.handles.entry(handle).or_default();
+        match event {
+            Event::Ended(_) => history.has_ended = true,
+            Event::Started(_) => history.has_ended = false,
+            _ => {}
+        }
+        let is_read = matches!(event, Event::Snapshot(_)) && !history.has_ended;
+        if let (Event::Snapshot(state), Some(server), true) = (event, sender, is_read)
             && let Some(&read) = self.outputs.handles.get(&handle).and_then(|it| it.reads.front())
         {
             self.check_read_server(state.delegation, read, server);
@@ -159,7 +168,7 @@ impl Checker {
             }
             Event::Opened(state) | Event::Snapshot(state) => {
                 let (number, sequence) = (state.delegation, state.sequence);
-                let read = matches!(event, Event::Snapshot(_)).then(|| history.reads.pop_front());
+                let read = is_read.then(|| history.reads.pop_front());
                 for (earlier, min_sequence) in
                     read.flatten().map(|it| it.position).into_iter().chain(history.position)
                 {

@@ -161,6 +161,7 @@ impl Workload {
             }
             Event::Replayed { .. } => "client.replayed",
             Event::Ended(delegation) => {
+                handle.final_sequence = Some(delegation.committed_sequence);
                 let reason = delegation.end.as_ref().map(|end| end.reason);
                 self.has_finished_last_match |=
                     handle.is_last_match && reason == Some(EndReason::Finished);
@@ -185,6 +186,11 @@ impl Workload {
                 let state = handle.state.as_mut().expect("an update follows `Opened`");
                 state.apply_update(&update).expect("subscription: an update is missing or fails");
                 "client.update"
+            }
+            Event::Snapshot(snapshot) if let Some(sequence) = handle.final_sequence => {
+                assert_eq!(snapshot.sequence, sequence, "subscription: a final state is not final");
+                handle.replace_state(&snapshot, has_announced_gap, false);
+                "client.snapshot"
             }
             Event::Snapshot(snapshot) => {
                 assert!(
@@ -212,7 +218,8 @@ impl Workload {
             Event::FailedOver { .. } => "client.failed_over",
             Event::Standby(_) => "client.standby_changed",
             Event::UpdatesDropped => "client.updates_dropped",
-            Event::Started(_) | Event::Replied { .. } => return,
+            Event::Started(_) => return handle.final_sequence = None,
+            Event::Replied { .. } => return,
         };
         context.increment_counter(counter);
     }

@@ -59,6 +59,8 @@ pub struct Handle {
     state: Option<State>,
     /// The previous event was `UpdatesDropped`.
     has_announced_gap: bool,
+    /// The last sequence of the delegation, from its `Ended` until the next `Started`.
+    final_sequence: Option<leasehold_protocol::Sequence>,
     pending: BTreeMap<TransactionNumber, PendingTransaction>,
     committed: Vec<TransferId>,
     /// The IDs of its unanswered messages.
@@ -133,6 +135,7 @@ impl Workload {
             is_subscribed: options.is_subscribed,
             state: None,
             has_announced_gap: false,
+            final_sequence: None,
             pending: BTreeMap::new(),
             committed: Vec::new(),
             messages: VecDeque::new(),
