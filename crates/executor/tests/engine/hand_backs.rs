@@ -331,3 +331,16 @@ fn returns_a_revoked_match_whose_standby_dies_as_it_takes_over_during_an_overloa
     cluster.run_blocks(3 * DEFAULT_LEASE_TTL_BLOCKS);
     assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]), "bug 570");
 }
+
+/// An expected failure. The primary has removed the member from its standby.
+#[test]
+#[should_panic(expected = "bug 574")]
+fn standby_recovers_a_match_whose_primary_dies_after_learning_of_the_revert() {
+    let (mut cluster, _) = revert_behind_primary();
+    cluster.executors[PRIMARY].drops_responses = false;
+    cluster.run_blocks(6);
+    cluster.kill_executor(PRIMARY);
+    (cluster.executors[STANDBY].drops_relays, cluster.executors[STANDBY].credit) = (false, 400);
+    cluster.run_blocks(DEFAULT_LEASE_TTL_BLOCKS + 10);
+    assert_eq!(cluster.read_value().as_deref(), Some(&b"last"[..]), "bug 574");
+}
