@@ -158,25 +158,35 @@ fn reports_only_a_silent_executor_that_renews_while_the_client_is_running() {
     assert_eq!(take_bodies(&mut fixture), [create_report([1])]);
 }
 
+/// Returns the time until a new handle reports an executor that has not answered, at most 20 s.
+fn measure_first_report(round_trip: Duration) -> Duration {
+    let mut fixture = Fixture::new();
+    (fixture.is_executor_silent, fixture.answer_delay) = (true, round_trip);
+    let start_time = fixture.now;
+    let target = Target::Exact(create_delegation(&mut fixture, 1, 1).number);
+    let credential = Credential::Owner(fixture.key.clone());
+    fixture.core.open_handle(fixture.now, target, credential, HandleOptions::default());
+    while take_bodies(&mut fixture).is_empty() && (fixture.now - start_time).as_secs() < 20 {
+        fixture.advance_time(Duration::from_millis(100));
+    }
+    fixture.now - start_time
+}
+
 /// Bug 571.
 #[test]
 fn gives_its_first_connection_more_time_if_the_round_trip_is_long() {
-    for (delay_ms, expected_s) in [(0, 3..5), (1000, 7..10)] {
-        let mut fixture = Fixture::new();
-        (fixture.is_executor_silent, fixture.answer_delay) =
-            (true, Duration::from_millis(delay_ms));
-        let start_time = fixture.now;
-        let target = Target::Exact(create_delegation(&mut fixture, 1, 1).number);
-        let credential = Credential::Owner(fixture.key.clone());
-        fixture.core.open_handle(fixture.now, target, credential, HandleOptions::default());
-        while take_bodies(&mut fixture).is_empty()
-            && fixture.now - start_time < Duration::from_secs(10)
-        {
-            fixture.advance_time(Duration::from_millis(100));
-        }
-        let elapsed = fixture.now - start_time;
-        assert!(expected_s.contains(&elapsed.as_secs()), "{delay_ms} ms: {elapsed:?}");
+    for (round_trip_ms, expected_s) in [(0, 3..5), (1000, 7..10)] {
+        let elapsed = measure_first_report(Duration::from_millis(round_trip_ms));
+        assert!(expected_s.contains(&elapsed.as_secs()), "{round_trip_ms} ms: {elapsed:?}");
     }
+}
+
+/// An expected failure. A longer wait would leave a revoke too little of the 15 s.
+#[test]
+#[should_panic(expected = "bug 571")]
+fn gives_its_first_connection_six_round_trips_of_1500_ms() {
+    let round_trip = Duration::from_millis(1500);
+    assert!(measure_first_report(round_trip) >= 6 * round_trip, "bug 571");
 }
 
 #[test]
