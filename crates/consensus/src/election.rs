@@ -10,7 +10,7 @@ use leasehold_protocol::{NodeIndex, Time};
 use raft::StateRole;
 use raft::eraftpb::{self, MessageType};
 
-use crate::local::LocalNode;
+use crate::local::{LocalNode, QUORUM};
 use crate::message::to_raft_id;
 use crate::{Body, RaftMessage, Term};
 
@@ -28,9 +28,15 @@ const PRE_VOTE_REPEAT_TICKS: usize = 4;
 const ABSTENTION_DURATION: Duration = Duration::from_secs(3);
 /// A candidate announces its campaign for this long after a voter has reported its sync.
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_millis(200);
+/// A block takes two round trips, so a longer one would exceed the block time that P4 assumes.
+const MAX_ROUND_TRIP_TICKS: usize = 45;
 
 #[derive(Default)]
 pub(crate) struct Election {
+    /// The term of this node's last candidacy, the ticks that it took, and those as its leader.
+    candidate_term: Term,
+    candidate_ticks: usize,
+    leader_ticks: usize,
     /// The last request for a vote or a pre-vote that raft-rs sent.
     vote_request: eraftpb::Message,
     abstains_until: Time,
@@ -54,6 +60,7 @@ impl Election {
             let rank = compute_rank(local, local.config.node);
             let timeout_ticks = MIN_ELECTION_TICKS + rank * ELECTION_STEP_TICKS;
             local.raft.set_randomized_election_timeout(timeout_ticks);
+            self.await_first_answers(local);
             local.raft.tick();
             self.repeat_vote_request(local);
         } else {
@@ -61,6 +68,33 @@ impl Election {
             if local.raft.election_elapsed >= LEASE_TICKS {
                 local.raft.leader_id = raft::INVALID_ID;
             }
+        }
+    }
+
+    /// The first answers to a candidate and to a new leader take a round trip, which may exceed their
+    /// timeouts. Later ones follow each other as closely as the heartbeats do.
+    fn await_first_answers(&mut self, local: &mut LocalNode) {
+        let raft = &mut local.raft;
+        if std::mem::replace(&mut self.candidate_term, raft.term) != raft.term {
+            (self.candidate_ticks, self.leader_ticks) = (0, 0);
+        }
+        let timeout_ticks = match raft.state {
+            StateRole::Candidate => {
+                self.candidate_ticks += 1;
+                let lacks_answers = raft.prs().votes().len() < QUORUM;
+                (lacks_answers && self.candidate_ticks < MAX_ROUND_TRIP_TICKS)
+                    .then_some(MIN_ELECTION_TICKS)
+            }
+            StateRole::Leader => {
+                self.leader_ticks += 1;
+                let round_trip_ticks = self.candidate_ticks.min(MAX_ROUND_TRIP_TICKS);
+                (self.leader_ticks < round_trip_ticks + LEASE_TICKS / 2).then_some(LEASE_TICKS)
+            }
+            StateRole::Follower | StateRole::PreCandidate => None,
+        };
+        if let Some(timeout_ticks) = timeout_ticks {
+            // The tick that follows must not reach the timeout.
+            raft.election_elapsed = raft.election_elapsed.min(timeout_ticks - 2);
         }
     }
 

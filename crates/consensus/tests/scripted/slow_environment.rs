@@ -315,3 +315,22 @@ fn sends_previews_to_a_follower_that_has_executed_the_last_entry_before_its_sync
     };
     assert_eq!([slow_follower, stalled_follower].map(has_preview), [true, false]);
 }
+
+/// Bug 451.
+#[test]
+fn elects_a_leader_that_keeps_its_term_at_round_trips_of_up_to_2_s() {
+    for delay_ms in [300, 400, 500, 600, 800, 1000] {
+        let mut cluster = Cluster::start();
+        let [old_leader, followers @ ..] = cluster.sort_voters();
+        cluster.message_delay = Duration::from_millis(delay_ms);
+        cluster.stop_node(old_leader);
+        cluster.run_for_seconds(15);
+        let leader =
+            cluster.find_leader(&followers).unwrap_or_else(|| panic!("no leader at {delay_ms} ms"));
+        let term = cluster.get_node(leader).leading_term;
+        let index = cluster.propose(leader, "entry");
+        cluster.run_for_seconds(10);
+        assert_eq!(cluster.get_node(leader).leading_term, term, "{delay_ms} ms");
+        assert!(get_commit_index(&mut cluster, leader) >= index, "{delay_ms} ms");
+    }
+}
