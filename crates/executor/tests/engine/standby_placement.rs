@@ -99,6 +99,24 @@ fn attaches_and_keeps_a_standby_at_a_round_trip_beyond_the_silence_timeout() {
     }
 }
 
+/// Bug 562. TCP, TLS and `Hello` take a round trip each, and TCP can then stall for over 1 s.
+#[test]
+fn attaches_and_keeps_a_distant_standby_whose_handshakes_and_stalls_take_round_trips() {
+    for round_trip in [900, 1200, 1900].map(Duration::from_millis) {
+        let mut cluster = Cluster::new(2);
+        (cluster.stream_delay, cluster.connect_delay) = (round_trip / 2, 3 * round_trip);
+        let assignment = cluster.delegate("m");
+        cluster.run_blocks(100);
+        let group = cluster.get_group(assignment);
+        assert_eq!(find_standby(&cluster, assignment), Some(1), "at {round_trip:?}");
+        cluster.stream_delay += Duration::from_millis(1200);
+        cluster.advance_time(Duration::from_millis(50));
+        cluster.stream_delay = round_trip / 2;
+        cluster.run_blocks(20);
+        assert_eq!(cluster.get_group(assignment), group, "at {round_trip:?}");
+    }
+}
+
 /// Returns the executor on which the delegation or its successor continues.
 fn drain_primary(cluster: &mut Cluster, assignment: Assignment) -> usize {
     cluster.executors[PRIMARY].engine.start_drain();

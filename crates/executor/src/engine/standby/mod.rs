@@ -48,8 +48,9 @@ use super::{Counters, EngineConfig};
 const PERIOD: Duration = Duration::from_millis(25);
 /// For a query, a connection attempt, and progress in the copying of a group.
 const SETUP_TIMEOUT_PERIODS: u32 = 40;
-/// The same after failed attempts, and where giving up early gains nothing.
-const MAX_SETUP_TIMEOUT_PERIODS: u32 = 160;
+/// The same after failed attempts, and where giving up early gains nothing. It covers the handshakes
+/// of TCP, TLS and `Hello` at a round trip of 2 s.
+const MAX_SETUP_TIMEOUT_PERIODS: u32 = 320;
 /// A change that the feed has not shown is submitted again after each block, or this long.
 const RESUBMIT_INTERVAL: Duration = Duration::from_millis(500);
 const CHANGE_VALIDITY_BLOCKS: u64 = 10;

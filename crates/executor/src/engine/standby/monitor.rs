@@ -21,6 +21,8 @@ const TIMEOUT_PERIODS: u32 = 10;
 /// After delays that ended, the timeout is twice the longest, up to this much. A congested network
 /// delays all peers alike, and a failover would only add a copy to it.
 const MAX_TIMEOUT_PERIODS: u32 = 40;
+/// TCP can stall for a whole round trip, so a stream with a longer one has longer timeouts.
+const MAX_NEAR_ROUND_TRIP_PERIODS: u32 = MAX_TIMEOUT_PERIODS / 2;
 /// A remembered delay shrinks by one period in this many.
 const DELAY_DECAY_PERIODS: u32 = 16;
 /// The ping leaves this much earlier, so that its round trip does not lengthen the pause.
@@ -137,6 +139,8 @@ pub(super) struct PeerMonitor {
     silent_periods: u32,
     /// What remains of the stream's first round trip, in which no input is expected.
     uncounted_periods: u32,
+    /// Two of the stream's round trips, or 0 up to `MAX_NEAR_ROUND_TRIP_PERIODS`.
+    stall_periods: u32,
     /// The longest recent delay, times `DELAY_DECAY_PERIODS`.
     scaled_delay: u32,
     /// The peer uses this one, and the rules for yielding need both to time out together.
@@ -153,7 +157,9 @@ impl PeerMonitor {
     /// For a live stream that starts now.
     pub fn from_round_trip(round_trip_periods: u32) -> Self {
         let uncounted_periods = round_trip_periods.min(MAX_LAG_PERIODS);
-        let mut monitor = Self { uncounted_periods, ..Self::default() };
+        let is_distant = round_trip_periods > MAX_NEAR_ROUND_TRIP_PERIODS;
+        let stall_periods = if is_distant { 2 * uncounted_periods } else { 0 };
+        let mut monitor = Self { uncounted_periods, stall_periods, ..Self::default() };
         monitor.record_delay(round_trip_periods);
         monitor
     }
@@ -168,7 +174,14 @@ impl PeerMonitor {
 
     pub fn get_timeout_periods(&self) -> u32 {
         let own_periods = 2 * self.scaled_delay / DELAY_DECAY_PERIODS;
-        own_periods.max(self.peer_timeout_periods).clamp(TIMEOUT_PERIODS, MAX_TIMEOUT_PERIODS)
+        let stall_periods =
+            self.stall_periods.max(self.peer_timeout_periods).min(2 * MAX_LAG_PERIODS);
+        own_periods.clamp(TIMEOUT_PERIODS, MAX_TIMEOUT_PERIODS).max(stall_periods)
+    }
+
+    /// Returns the lag at which the peer counts as failed.
+    pub fn get_max_lag_periods(&self) -> u32 {
+        MAX_LAG_PERIODS + self.stall_periods
     }
 
     pub fn record_delay(&mut self, period_count: u32) {
@@ -199,6 +212,7 @@ impl PeerMonitor {
 
     pub fn record_failure(&mut self) {
         (self.has_failed, self.scaled_delay, self.peer_timeout_periods) = (true, 0, 0);
+        self.stall_periods = 0;
         self.silent_periods = self.silent_periods.max(TIMEOUT_PERIODS);
     }
 

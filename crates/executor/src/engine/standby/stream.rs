@@ -260,7 +260,7 @@ impl Stream {
         if !is_silent && self.phase == Phase::Synchronized {
             self.monitor.record_delay(lag_periods);
         }
-        if self.phase > Phase::Copying && lag_periods >= MAX_LAG_PERIODS {
+        if self.phase > Phase::Copying && lag_periods >= self.monitor.get_max_lag_periods() {
             self.monitor.record_failure();
         }
         if buffer.count_unsent_bytes() > MAX_UNSENT_BYTES {
