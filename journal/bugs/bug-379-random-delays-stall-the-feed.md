@@ -1,10 +1,6 @@
-# Bug 379: random delays stall an executor's feed until its lease expires
+# Bug 379: random delays stalled an executor's feed until its lease expired
 
-Open.
-
-- **Found by** the simulator's P5, in seed 41041308 of `fd4fd10e`. A quarter of the executor's messages were delayed by up to 2.5 s, in both directions.
-- **Cause.** A renewal may name a height at most 9 blocks ahead of the feed, which P4 needs. Here the feed stood at height 54 for 8.5 s, and changed its source six times.
-  Another voter's status overtook each source, and three of those connections were replaced after a timeout, with the blocks that were on their way. The renewal for a later height left 1 s before the expiry.
-- **Why [the rules for delays](../path-delays.md) miss it.** They keep the connection of the present source. An earlier source's blocks count too, but its connection has only the usual timeout.
-- **Not tried.** Keep an earlier source's connection for `2 * MAX_PATH_DELAY` while no block has arrived since its request. That delays the replacement of a dropped connection, so it needs the tests of slow and lossy links.
-- **Test.** `keeps_every_lease_under_random_delays` in `crates/sim/tests/links.rs`, an expected failure. With delays of up to 2.3 s on three executors for 42 s, 7 of its first 120 runs lose a lease. Those were not traced.
+- **Found by** the simulator's P5, in seed 41041308 of `fd4fd10e`. The independent test of recovery showed it on real packets, where 7 of 8 executors lost their lease.
+- **Cause.** A renewal could name a height at most 9 blocks ahead of the feed. The feed stood still for 8.5 s, because its source changed six times and lost the blocks that were on their way.
+- **Fix.** [Renewals as datagrams](../datagram-renewals.md), which name up to a TTL ahead. Another voter overtakes the source only by more than their round trip. That left one lost lease in 200 runs, after ten changes of the source. So every third source without a block is kept for 5 s, if datagrams are answered.
+- **Tests.** `keeps_every_lease_under_random_delays`, which lost a lease in one run of 17, and `leases/random-delays-cost-lease`.

@@ -53,6 +53,7 @@ impl Forwarder {
     ) -> bool {
         if let Command::Demand { connection, lease, .. }
         | Command::Commit { requester: Requester { connection, .. }, lease, .. } = *command
+            && connection != Requester::DATAGRAM.connection
             && find_other_leader(view).is_some()
         {
             self.connections.insert(lease, connection);

@@ -145,6 +145,13 @@ impl Leader {
         command: Command,
         outputs: &mut VecDeque<Output>,
     ) {
+        // An executor repeats a datagram although it receives nothing, so a copy is no sign of life.
+        if let Command::Commit { requester, transaction, .. } = &command
+            && requester.request == Requester::DATAGRAM.request
+            && self.waiters.contains_key(&transaction.id)
+        {
+            return;
+        }
         self.builder.observe_command(now, state, &command);
         match command {
             Command::Submit { requester, principal, transaction } => {

@@ -31,7 +31,10 @@ mod watch_backlog;
 pub use builder::CpuClock;
 pub use class::{Class, PerClass};
 pub use leader::Step;
-pub use liveness::{LIVENESS_RECORD_VERSION, Liveness, LivenessMonitor, LivenessOutput};
+pub use liveness::{
+    LIVENESS_RECORD_VERSION, Liveness, LivenessMonitor, LivenessOutput, RenewalOutput,
+    RenewalReceiver,
+};
 pub use message::{Command, ConnectionId, Output, Requester};
 pub use peer_message::is_relayed_submission;
 pub use prefetch::{MAX_PREFETCH_KEYS, Prefetch};

@@ -23,6 +23,10 @@ pub struct Requester {
 }
 
 impl Requester {
+    /// That of a renewal from a datagram. No driver reaches this connection ID, and an executor's
+    /// request IDs start at 1.
+    pub const DATAGRAM: Self = Self { connection: (1 << 63) - 1, request: 0 };
+
     pub fn refuse(self, error: Error) -> LedgerResponse {
         LedgerResponse::Refused { id: self.request, error }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use crossbeam_channel::Sender;
+use leasehold_ledger_core::{RenewalOutput, RenewalReceiver};
 use leasehold_os::read_clock;
 use leasehold_protocol::wire::MAX_DATAGRAM_BYTES;
 
@@ -32,9 +33,15 @@ fn run_liveness(node: &NodeHandle, socket: &UdpSocket, records: &Sender<Bytes>) 
     leasehold_os::mark_interactive();
     let (liveness, metrics) = (node.get_view().liveness.clone(), &node.0.metrics);
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    let mut renewals = RenewalReceiver::default();
     loop {
         if let Ok((length, source)) = socket.recv_from(&mut buffer) {
-            let is_valid = liveness.lock_monitor().handle_datagram(source, &buffer[..length]);
+            let datagram = &buffer[..length];
+            let is_echo = liveness.lock_monitor().handle_datagram(source, datagram);
+            let is_valid = is_echo
+                || (renewals.handle_datagram(read_clock(), &node.get_view(), datagram))
+                    .map(|output| forward_renewal(node, socket, source, output))
+                    .is_some();
             let result = if is_valid { "accepted" } else { "dropped" };
             metrics.echoes.get_or_create(&[("result", result)]).inc();
         }
@@ -57,4 +64,17 @@ fn run_liveness(node: &NodeHandle, socket: &UdpSocket, records: &Sender<Bytes>) 
         };
         _ = output.probes.iter().any(is_socket_full);
     }
+}
+
+/// A failure is a loss, after which the executor repeats its request.
+fn forward_renewal(
+    node: &NodeHandle,
+    socket: &UdpSocket,
+    source: SocketAddr,
+    output: RenewalOutput,
+) {
+    if let Some(command) = output.command {
+        drop(node.0.commands.try_send(command));
+    }
+    drop(socket.send_to(&output.answer, source));
 }

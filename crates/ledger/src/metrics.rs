@@ -54,7 +54,7 @@ impl Metrics {
         );
         registry.register(
             "leasehold_ledger_echoes",
-            "Received UDP datagrams, by whether each was an executor's valid echo of a probe",
+            "Received UDP datagrams, by whether each was an executor's echo of a probe or its renewal",
             metrics.echoes.clone(),
         );
         registry.register("leasehold_ledger_answers", "Answered queries", metrics.answers.clone());

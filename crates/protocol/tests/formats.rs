@@ -58,6 +58,18 @@ fn encode_echo() -> Vec<u8> {
 }
 
 #[test]
+fn renewal_datagram_format_is_pinned() {
+    let request = RenewalRequest { token: 1, transactions: vec![Bytes::from_static(b"commit")] };
+    let answer = RenewalAnswer { token: 1, height: Height(2), clock_ms: 3 };
+    Format::new("renewal-datagram", 1)
+        .add_type::<RenewalRequest>("request")
+        .add_type::<RenewalAnswer>("answer")
+        .add_sample("request", request.to_datagram())
+        .add_sample("answer", answer.to_datagram())
+        .assert_pinned();
+}
+
+#[test]
 fn wire_format_is_pinned() {
     let mut frame = Vec::new();
     let hello = Hello { chain_id: CHAIN_ID, nonce: [3; 16] };

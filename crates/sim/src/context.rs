@@ -44,7 +44,7 @@ pub enum Input {
         from: ProcessIndex,
         message: Box<Message>,
     },
-    /// A probe or an echo.
+    /// A probe, an echo, a renewal or its answer.
     UdpDatagram {
         from: ProcessIndex,
         datagram: Vec<u8>,

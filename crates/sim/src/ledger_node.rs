@@ -6,7 +6,7 @@ use leasehold_consensus::{
     Action, AgreedDigest, Config, Consensus, Event, LogIndex, LogPosition, LogWrite, MemoryDisk,
     Message, ReadId, SnapshotKind,
 };
-use leasehold_ledger_core::{Output, Prefetch, ReadBatchId, Sequencer, Session};
+use leasehold_ledger_core::{Output, Prefetch, ReadBatchId, RenewalReceiver, Sequencer, Session};
 use leasehold_ledger_state::State;
 use leasehold_protocol::wire::LedgerResponse;
 use leasehold_protocol::{Agreement, Error, Height, NodeIndex, Time};
@@ -15,6 +15,7 @@ use rand::Rng;
 use crate::cluster::ProcessIndex;
 use crate::context::{Context, Input};
 use crate::network::{ConnectionId, Payload, Side};
+use crate::probes::get_udp_address;
 use crate::replica_connections::ReplicaConnections;
 use crate::restart_point::{SnapshotFile, StoreFiles, Transfer};
 
@@ -76,6 +77,7 @@ pub struct LedgerNode {
     pub consensus: Consensus,
     pub sequencer: Sequencer,
     pub disk: Disk,
+    renewals: RenewalReceiver,
     sessions: BTreeMap<ConnectionId, Session>,
     unsynced_writes: VecDeque<LogWrite>,
     /// That of the sequencer's state.
@@ -134,6 +136,7 @@ impl LedgerNode {
             consensus: Consensus::new(config, &disk.log.get_stored_state(), now),
             sequencer,
             disk,
+            renewals: RenewalReceiver::default(),
             sessions: BTreeMap::new(),
             unsynced_writes: VecDeque::new(),
             store,
@@ -251,6 +254,25 @@ impl LedgerNode {
         }
         self.replica_connections.record_message(from as NodeIndex);
         self.consensus.handle_message(now, from as NodeIndex, message);
+    }
+
+    pub fn handle_udp_datagram(
+        &mut self,
+        context: &mut Context,
+        now: Time,
+        from: ProcessIndex,
+        datagram: &[u8],
+    ) {
+        let view = self.sequencer.get_view();
+        if view.liveness.lock_monitor().handle_datagram(get_udp_address(from), datagram) {
+            context.increment_counter("ledger.echo_accepted");
+        } else if let Some(output) = self.renewals.handle_datagram(now, view, datagram) {
+            context.send_udp_datagram(self.process, from, output.answer);
+            if let Some(command) = output.command {
+                context.increment_counter("ledger.datagram_renewal");
+                self.sequencer.handle_command(now, command);
+            }
+        }
     }
 
     pub fn handle_payload(

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::cluster::{Cluster, EXECUTORS, VOTERS};
 use crate::context::{Context, Phase};
+use crate::expiry_scenarios::restart_voters;
 use crate::run::Run;
 
 const START_DURATION: Duration = Duration::from_secs(12);
@@ -26,6 +27,9 @@ pub enum LinkFault {
     ConnectionLimit(usize),
     /// Delays each message between the executors and the voters by this long, in both directions.
     Delay(Duration),
+    /// As `Delay`, also for TCP's handshakes and acknowledgements. With `restarts_voters`, all voters
+    /// restart once the delay is steady.
+    PacketDelay { delay: Duration, restarts_voters: bool },
     /// Delays a quarter of the executors' messages by up to this long, in both directions.
     RandomDelays(Duration),
     /// Limits each executor's link to the voters, and restarts the leader periodically.
@@ -80,6 +84,13 @@ pub fn run_link_scenario(seed: u64, scenario: LinkScenario) -> u64 {
             context.network.connection_limits.extend(executors.map(|index| (index, max_bytes)));
         }
         LinkFault::Delay(delay) => context.network.ledger_delay = delay,
+        LinkFault::PacketDelay { delay, restarts_voters } => {
+            (context.network.ledger_delay, context.network.delays_packets) = (delay, true);
+            if restarts_voters {
+                run.run_for(START_DURATION);
+                restart_voters(&mut run);
+            }
+        }
         LinkFault::RandomDelays(max_delay) => {
             context.network.max_random_delay = max_delay;
             context.network.delay_fault_counts[executors].fill(1);

@@ -21,6 +21,8 @@ use crate::flows::{Flow, FlowMessage};
 use crate::packet_filter::PacketFilter;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// That of Linux. A later acknowledgement reduces the congestion window to the unacknowledged segment.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub type ConnectionId = u64;
 
@@ -55,6 +57,10 @@ struct Endpoint {
     is_open: bool,
     /// Payloads on their way to this endpoint, with their arrival times.
     inbox: VecDeque<(Time, Payload)>,
+    /// The `ledger_delay` of the last payload for this endpoint.
+    last_delay: Duration,
+    /// Its peer has had a retransmission timeout, and sends nothing new before this time.
+    stalled_until: Time,
 }
 
 struct Connection {
@@ -76,6 +82,8 @@ pub struct Network {
     pub delay_fault_counts: [u32; PROCESS_COUNT],
     /// Added to each message between an executor and a voter, in both directions.
     pub ledger_delay: Duration,
+    /// `ledger_delay` also applies to TCP's handshake and acknowledgements, as without a proxy.
+    pub delays_packets: bool,
     /// The longest delay of one message by a fault in `delay_fault_counts`.
     pub max_random_delay: Duration,
     /// The number of faults that congest each client's connections to the executors.
@@ -99,6 +107,7 @@ impl Network {
             loss_fault_count: 0,
             delay_fault_counts: [0; PROCESS_COUNT],
             ledger_delay: Duration::ZERO,
+            delays_packets: false,
             max_random_delay: Duration::from_millis(2500),
             congestion_fault_counts: [0; PROCESS_COUNT],
             credit_fault_counts: [0; PROCESS_COUNT],
@@ -125,6 +134,31 @@ impl Network {
     pub fn find_connection_limit(&self, executor: ProcessIndex) -> Option<usize> {
         let limits = self.connection_limits.iter().filter(|limit| limit.0 == executor);
         limits.map(|&(_, max_bytes)| max_bytes).min()
+    }
+
+    /// Returns the delay of a payload between an executor and a voter.
+    fn compute_ledger_delay(
+        &mut self,
+        id: ConnectionId,
+        sender: Side,
+        payload: &Payload,
+        now: Time,
+    ) -> Duration {
+        let delay = self.ledger_delay;
+        let Some(connection) = self.connections.get_mut(&id).filter(|_| self.delays_packets) else {
+            return delay;
+        };
+        if matches!(payload, Payload::Connect) {
+            return 3 * delay;
+        }
+        let receiver = &mut connection.endpoints[sender.get_opposite() as usize];
+        let stall = receiver.stalled_until - now;
+        if 2 * delay
+            > 2 * std::mem::replace(&mut receiver.last_delay, delay) + MIN_RETRANSMISSION_TIMEOUT
+        {
+            receiver.stalled_until = now + 2 * delay;
+        }
+        stall + delay
     }
 
     /// Whether this end of the connection still receives.
@@ -218,12 +252,20 @@ impl Context {
             process,
             is_open: true,
             inbox: VecDeque::new(),
+            last_delay: self.network.ledger_delay,
+            stalled_until: Time::ZERO,
         });
         let connection =
             Connection { endpoints, is_established: false, is_reset: false, request_bytes: 0 };
         self.network.connections.insert(id, connection);
         self.send_payload(id, Side::Client, Payload::Connect);
-        self.schedule_input(self.now + CONNECT_TIMEOUT, client, Input::ConnectTimeout(id));
+        // The timeout covers only TCP's handshake, so `Hello` has another round trip.
+        let hello_time = 2 * self.network.ledger_delay * self.network.delays_packets.into();
+        self.schedule_input(
+            self.now + CONNECT_TIMEOUT + hello_time,
+            client,
+            Input::ConnectTimeout(id),
+        );
         id
     }
 
@@ -254,7 +296,7 @@ impl Context {
             time += self.draw_congestion_delay();
         }
         if EXECUTORS.contains(&client) && VOTERS.contains(&server) {
-            time += self.network.ledger_delay;
+            time += self.network.compute_ledger_delay(id, sender, &payload, self.now);
         }
         if is_delayed && !matches!(payload, Payload::Segment(_)) && self.rng.random_ratio(1, 4) {
             self.increment_counter("network.stream_delay");

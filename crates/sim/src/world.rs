@@ -11,7 +11,6 @@ use crate::context::{Context, Input};
 use crate::executor_node::ExecutorNode;
 use crate::ledger_node::{Disk, LedgerNode};
 use crate::network::{ConnectionId, Payload, Side};
-use crate::probes::get_udp_address;
 
 /// The time between two steps of a process whose deadline has passed.
 const MIN_STEP: Duration = Duration::from_micros(50);
@@ -198,10 +197,7 @@ impl World {
                 node.consensus.handle_receiving(now, from as NodeIndex);
             }
             (Input::UdpDatagram { from, datagram }, Program::Ledger(node)) => {
-                let liveness = &node.sequencer.get_view().liveness;
-                if liveness.lock_monitor().handle_datagram(get_udp_address(from), &datagram) {
-                    context.increment_counter("ledger.echo_accepted");
-                }
+                node.handle_udp_datagram(context, now, from, &datagram);
             }
             (Input::UdpDatagram { datagram, .. }, Program::Executor(node)) => {
                 node.engine.handle_ledger_datagram(&datagram, now);

@@ -25,12 +25,12 @@ fn check_slow_follower_link(seed: u64) {
     assert!(count >= 7, "seed {seed} commits only {count} checkpoints");
 }
 
-const BUG_380_SEED: u64 = 6;
+const BUG_380_SEED: u64 = 12;
 
 /// Bug 277.
 #[test]
 fn commits_through_a_follower_whose_link_to_the_leader_slows() {
-    (0..8).filter(|&seed| seed != BUG_380_SEED).for_each(check_slow_follower_link);
+    (0..8).for_each(check_slow_follower_link);
 }
 
 /// An expected failure of bug 380, which about one seed in 15 shows.
@@ -79,9 +79,36 @@ fn keeps_every_lease_under_delays_of_up_to_2400_ms_in_each_direction() {
     }
 }
 
-/// An expected failure, by bug 379. About one run in 17 loses a lease.
+fn check_packet_delays(delays_ms: [u64; 4], restarts_voters: bool) {
+    for delay in delays_ms.map(Duration::from_millis) {
+        for (seed, record_bytes) in [(0, 30_000), (1, 30_000), (2, 2_000), (3, 10)] {
+            let fault = LinkFault::PacketDelay { delay, restarts_voters };
+            run_link_scenario(seed, LinkScenario { fault, follower_count: None, record_bytes });
+        }
+    }
+}
+
+/// Bugs 434 and 560.
 #[test]
-#[should_panic(expected = "of healthy executor")]
+fn keeps_every_lease_while_tcp_stalls_after_a_sudden_delay() {
+    check_packet_delays([1_200, 1_600, 2_000, 2_400], false);
+}
+
+/// Bug 435.
+#[test]
+fn keeps_the_leases_of_distant_executors_across_a_restart_of_all_voters() {
+    check_packet_delays([900, 1_000, 1_100, 1_200], true);
+}
+
+/// An expected failure, by bug 561. The feed returns only after three round trips.
+#[test]
+#[should_panic(expected = "reverts")]
+fn keeps_the_leases_of_executors_at_any_supported_delay_across_a_restart_of_all_voters() {
+    check_packet_delays([1_500, 1_800, 2_100, 2_400], true);
+}
+
+/// Bug 379.
+#[test]
 fn keeps_every_lease_under_random_delays() {
     let fault = LinkFault::RandomDelays(Duration::from_millis(2_300));
     for seed in 0..200 {

@@ -5,6 +5,7 @@ use leasehold_protocol::{
     Answer, Continuation, DelegationNumber, Error, Height, LeaseEvent, NodeIndex, NodeRole, Time,
     TransactionId,
 };
+use rand::RngCore;
 
 use super::checkpoints::checkpointer::{Checkpointer, CommitContext};
 use super::ledger::feed::{Feed, FeedItem};
@@ -49,7 +50,20 @@ impl Engine {
     pub fn handle_ledger_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
         self.echoes.record_connection(node, nonce);
         self.identify_lease(node, now);
-        self.voters.handle_connected(node, nonce, now);
+        if self.voters.handle_connected(node, nonce, now) {
+            self.resend_requests(now);
+        }
+    }
+
+    /// Follows the choice of a new route.
+    fn resend_requests(&mut self, now: Time) {
+        self.lease.registration.retry_now();
+        self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
+        self.resend_revokes();
+        self.programs.modules.restart_read(&mut self.voters, now);
+        self.delegations.schedule.request_demand_report();
+        self.checkpointer.model_reader.forget_request();
+        self.update_standby(now, |standby, _| standby.request_resubmission());
     }
 
     fn identify_lease(&mut self, node: NodeIndex, now: Time) {
@@ -62,8 +76,13 @@ impl Engine {
 
     /// Takes anything that arrives on the sockets that send `poll_ledger_datagram`.
     pub fn handle_ledger_datagram(&mut self, datagram: &[u8], now: Time) {
-        if let Some(node) = self.echoes.handle_datagram(datagram, &self.lease, now) {
-            self.voters.handle_resumed_voter(node, now);
+        let Some((probe, was_paused)) = self.echoes.handle_datagram(datagram, &self.lease, now)
+        else {
+            return self.datagram_renewals.handle_answer(datagram, now);
+        };
+        self.datagram_renewals.record_probe(&probe, now);
+        if was_paused {
+            self.voters.handle_resumed_voter(probe.voter, now);
         }
     }
 
@@ -89,13 +108,7 @@ impl Engine {
         match response {
             LedgerResponse::Status { status, .. } => {
                 if self.voters.handle_status(node, &status, now) {
-                    self.lease.registration.retry_now();
-                    self.checkpointer.commits.resend_commits(&mut self.voters, true, now);
-                    self.resend_revokes();
-                    self.programs.modules.restart_read(&mut self.voters, now);
-                    self.delegations.schedule.request_demand_report();
-                    self.checkpointer.model_reader.forget_request();
-                    self.update_standby(now, |standby, _| standby.request_resubmission());
+                    self.resend_requests(now);
                 } else if status.role == NodeRole::Follower && !self.voters.has_leader() {
                     self.lease.registration.request_receipt(&mut self.voters, node);
                 }
@@ -283,6 +296,22 @@ impl Engine {
             context.height = height + POSTDATED_BLOCKS;
             context.send_untracked_renewal();
         }
+        self.datagram_renewals.raise_height(self.feed.get_renewal_height(), now);
+        if self.datagram_renewals.poll_request(is_late, now) {
+            self.send_datagram_renewal(now);
+        }
+    }
+
+    fn send_datagram_renewal(&mut self, now: Time) {
+        let max_height = self.feed.get_max_renewal_height(self.hand_backs.ttl_blocks);
+        let mut renewals = std::mem::take(&mut self.datagram_renewals);
+        if let Some((_, mut context)) = self.borrow_checkpointer(now) {
+            let target = (context.nonce_generator.next_u64(), context.config.voter_count);
+            let (node, datagram) =
+                renewals.create_request(target, max_height, |it| context.sign_renewal(it), now);
+            self.echoes.push_datagram(node, datagram);
+        }
+        self.datagram_renewals = renewals;
     }
 
     fn schedule_renewal(&mut self, now: Time) {
@@ -420,6 +449,7 @@ impl Engine {
 
     fn complete_block(&mut self, height: Height, now: Time) {
         self.lease.complete_block();
+        self.datagram_renewals.complete_block(height);
         self.deadlines.record_block(now);
         self.relayed_transactions.retain(|entry| height < entry.0 + REVOKE_RETRY_BLOCKS);
         // While renewals are lost too, the lease's expiry decides.
@@ -498,6 +528,9 @@ impl Engine {
         expiry_height: Height,
         failures: &[(DelegationNumber, Error)],
     ) -> usize {
+        if let Some(renewal) = self.datagram_renewals.take_included(id) {
+            self.lease.confirm_renewal(&renewal, height, expiry_height);
+        }
         let Some(commit) = self.checkpointer.commits.take_included(&mut self.voters, id, height)
         else {
             return 0;
@@ -543,6 +576,7 @@ impl Engine {
         self.leave_groups(now);
         self.lease.abandon_lease(self.recoveries.count_retained() > 0);
         self.echoes.forget_lease();
+        self.datagram_renewals = Default::default();
         self.delegations.capacity.clear_owners();
         self.channels.forget_lease();
         self.checkpointer = Checkpointer::default();

@@ -15,7 +15,7 @@
 //! | `Programs` | Compiled programs, timers, and each owner's share of the core |
 //! | `Channels` | Client connections, their channels, tokens and presence, and the outputs that wait for a standby |
 //! | `Checkpointer` | Credits, and the commits in flight |
-//! | `Echoes` | The keys and numbers of the datagrams that answer the voters' probes |
+//! | `Echoes`, `DatagramRenewals` | The datagrams that answer the voters' probes; those that carry late renewals |
 //! | `LeaseKeeper` | The registration, the self-fence and the time of the next renewal |
 //! | `Delegations` | Each delegation's machine and committed state, the schedule and the capacity |
 //! | `Feed`, `Voters` | Received blocks; the links to the ledger |
@@ -58,6 +58,7 @@ pub use self::clients::connection::{ClientClass, ConnectionId};
 use self::clients::presence::PresenceContext;
 use self::deadlines::RevokeDeadlines;
 use self::hand_backs::HandBacks;
+use self::ledger::datagram_renewals::DatagramRenewals;
 use self::ledger::echoes::Echoes;
 use self::ledger::feed::Feed;
 use self::ledger::lease::LeaseKeeper;
@@ -137,6 +138,7 @@ pub struct Engine {
     config: EngineConfig,
     voters: Voters,
     echoes: Echoes,
+    datagram_renewals: DatagramRenewals,
     feed: Feed,
     lease: LeaseKeeper,
     delegations: Delegations,
@@ -166,6 +168,7 @@ impl Engine {
         Self {
             voters: Voters::new(config.voter_count, config.key.clone()),
             echoes: Echoes::new(config.voter_count, config.key.clone(), config.chain_id),
+            datagram_renewals: DatagramRenewals::default(),
             feed: Feed::default(),
             lease: LeaseKeeper::new(config.clone()),
             delegations: Delegations::new(config.capacity_bytes),
@@ -199,6 +202,9 @@ impl Engine {
     /// millisecond, or to one delegation if that takes longer.
     pub fn run_tasks(&mut self, now: Time) {
         self.utilization.update_percent(&self.counters, now);
+        let renewals = &self.datagram_renewals;
+        self.voters
+            .set_datagram_round_trips(renewals.get_round_trip(), renewals.estimate_round_trip(now));
         self.voters.run_timers(now);
         self.echoes.run_timers(now);
         self.maintain_lease(now);
@@ -257,6 +263,7 @@ impl Engine {
             .min(self.lease.get_deadline(&self.voters, self.checkpointer.has_plan()))
             .min(checkpoints_at)
             .min(self.echoes.get_deadline())
+            .min(self.datagram_renewals.get_deadline())
             .min(self.voters.transfers.loader.resume_at.unwrap_or(Time::MAX))
             .min(self.programs.get_deadline(self.lease.is_reported_suspended()))
             .min(self.standby.get_deadline())

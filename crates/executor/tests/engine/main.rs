@@ -6,6 +6,7 @@ mod channels;
 mod checkpoints;
 mod client;
 mod cluster;
+mod datagram_renewals;
 mod downloads;
 mod fences;
 mod fixture;

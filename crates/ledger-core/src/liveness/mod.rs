@@ -8,6 +8,7 @@
 mod clock;
 mod probes;
 mod record;
+mod renewals;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -23,6 +24,7 @@ use leasehold_protocol::{Height, LeaseId, NodeIndex, Time};
 use probes::Prober;
 pub use record::LIVENESS_RECORD_VERSION;
 use record::Recorder;
+pub use renewals::{RenewalOutput, RenewalReceiver};
 use serde::{Deserialize, Serialize};
 
 use crate::View;

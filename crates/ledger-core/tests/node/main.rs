@@ -2,6 +2,7 @@
 
 mod agreement;
 mod bundles;
+mod datagram_renewals;
 mod fixture;
 mod forwarding;
 mod hand_backs;

@@ -11,6 +11,7 @@ mod ledger;
 mod probe;
 mod recording;
 mod relay;
+mod renewal;
 mod stream;
 
 use std::ops::RangeInclusive;
@@ -20,6 +21,7 @@ pub use ledger::*;
 pub use probe::*;
 pub use recording::*;
 pub use relay::*;
+pub use renewal::*;
 use serde::{Deserialize, Serialize};
 pub use stream::*;
 

@@ -11,7 +11,7 @@ use crate::{ChainId, Height, LeaseId, NodeIndex, SigningKey};
 
 const MAC_BYTES: usize = 16;
 /// Exceeds every valid datagram.
-pub const MAX_DATAGRAM_BYTES: usize = 64;
+pub const MAX_DATAGRAM_BYTES: usize = 512;
 
 /// From a voter to an executor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

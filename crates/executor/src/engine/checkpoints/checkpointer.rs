@@ -115,10 +115,19 @@ impl CommitContext<'_> {
         .sign(&self.config.key)
     }
 
+    /// The caller sends it, and confirms it when the feed shows it.
+    pub fn sign_renewal(&mut self, reference_height: Height) -> (SignedTransaction, Renewal) {
+        self.height = reference_height;
+        let transaction = self.sign_commit(Vec::new(), self.height + MAX_LEASE_TTL_BLOCKS, 0);
+        (
+            transaction,
+            Renewal { send_time: self.now, reference_height, is_draining: self.is_draining },
+        )
+    }
+
     /// Sends a renewal once on each bypass. It moves no self-fence, and replaces no other renewal.
     pub fn send_untracked_renewal(&mut self) {
-        let transaction =
-            self.sign_commit(Vec::new(), self.height + MAX_LEASE_TTL_BLOCKS, 0).encoding;
+        let transaction = self.sign_renewal(self.height).0.encoding;
         self.voters.send_to_bypasses(|id| LedgerRequest::Commit {
             id,
             transaction: transaction.clone(),

@@ -14,7 +14,8 @@ use leasehold_protocol::{ChainId, LeaseId, NodeIndex, SignaturePurpose, SigningK
 use super::lease::LeaseKeeper;
 
 /// Without a probe for this long, an echo asks for more.
-const PROBE_TIMEOUT: Duration = PROBE_INTERVAL.saturating_add(Duration::from_millis(300));
+pub(super) const PROBE_TIMEOUT: Duration =
+    PROBE_INTERVAL.saturating_add(Duration::from_millis(300));
 /// A voter counts as probing for this long after a probe.
 const REPORTED_PROBE_AGE: Duration = PROBE_INTERVAL.saturating_mul(5);
 
@@ -80,13 +81,13 @@ impl Echoes {
         self.voters.iter_mut().for_each(|voter| voter.exchange = None);
     }
 
-    /// Returns the voter, if the datagram is its probe and shows that it has been paused.
+    /// Returns the probe, if the datagram is a new one, and whether its voter has been paused.
     pub fn handle_datagram(
         &mut self,
         datagram: &[u8],
         lease: &LeaseKeeper,
         now: Time,
-    ) -> Option<NodeIndex> {
+    ) -> Option<(Probe, bool)> {
         let probe: Probe = decode_datagram(datagram, |probe: &Probe| {
             let exchange = self.voters.get(usize::from(probe.voter))?.exchange.as_ref()?;
             let is_new = exchange.last_probe.is_none_or(|(_, last)| {
@@ -99,7 +100,7 @@ impl Echoes {
         // Datagrams alone must not keep a lease whose renewals do not arrive.
         let clock_ms = (!lease.is_renewal_overdue(probe.height)).then_some(probe.clock_ms);
         self.datagrams.push_back((probe.voter, exchange.create_echo(clock_ms, now)));
-        (last.pause_count != probe.pause_count).then_some(probe.voter)
+        Some((probe, last.pause_count != probe.pause_count))
     }
 
     pub fn get_deadline(&self) -> Time {
@@ -114,6 +115,10 @@ impl Echoes {
                 self.datagrams.push_back((node, exchange.create_echo(None, now)));
             }
         }
+    }
+
+    pub fn push_datagram(&mut self, node: NodeIndex, datagram: Vec<u8>) {
+        self.datagrams.push_back((node, datagram));
     }
 
     pub fn poll_datagram(&mut self) -> Option<(NodeIndex, Vec<u8>)> {

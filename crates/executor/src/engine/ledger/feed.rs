@@ -56,6 +56,13 @@ impl Feed {
         self.get_ledger_height().min(self.height + MAX_RENEWAL_LEAD_BLOCKS)
     }
 
+    /// Returns the greatest `reference_height` for a datagram: one TTL ahead, as far as the voters
+    /// then keep the feed's next block.
+    pub fn get_max_renewal_height(&self, ttl_blocks: u64) -> Height {
+        let spare_blocks = MAX_LEASE_TTL_BLOCKS.saturating_sub(ttl_blocks);
+        self.height + ttl_blocks.min(MAX_RENEWAL_LEAD_BLOCKS + spare_blocks)
+    }
+
     /// Returns whether `height` is new, and shows that more than one block has yet to arrive.
     pub fn record_ledger_height(&mut self, height: Height) -> bool {
         let next_height = self.height + self.blocks.len() as u64 + 1;

@@ -1,5 +1,6 @@
 //! The executor's side of the ledger: its links, its lease, its feed and its loads.
 
+pub(super) mod datagram_renewals;
 pub(super) mod download_monitor;
 pub(super) mod echoes;
 pub(super) mod feed;

@@ -61,6 +61,10 @@ pub const LATE_RENEWAL_AGE: Duration = BLOCK_TIME.saturating_mul(2 * RENEWAL_BLO
 /// A renewal names a block this far ahead once a backlog has stopped the feed for half as many. The
 /// ledger accepts it only if it arrives that late, so it extends no lease whose requests are prompt.
 pub const POSTDATED_BLOCKS: u64 = 6;
+/// Datagrams supply heights for this long after the feed's last block, on the connected clock.
+pub const MAX_PROMPT_FEED_STALL: Duration = BLOCK_TIME.saturating_mul(9);
+/// Their round trip lengthens that, up to this much.
+pub const MAX_FEED_STALL: Duration = BLOCK_TIME.saturating_mul(DEFAULT_LEASE_TTL_BLOCKS as u32);
 
 // Transfers.
 
@@ -102,6 +106,9 @@ const _: () = {
 
     // P4: a lease ends in time although its executor's last renewal was postdated.
     assert!(convert_blocks(POSTDATED_BLOCKS) + max_expiry_ms + max_election_ms <= max_locked_ms);
+    // P4: so does one whose executor has only datagrams.
+    assert!(MAX_PROMPT_FEED_STALL.as_millis() + max_expiry_ms + max_election_ms <= max_locked_ms);
+    assert!(MAX_FEED_STALL.as_millis() + ttl_ms + max_election_ms <= max_locked_ms);
     // P4: so does a delegation whose grant does not arrive, also if its revoke has to wait.
     assert!(
         convert_blocks(DOWNLOAD_STALL_BLOCKS + REVOKE_RETRY_BLOCKS) + max_expiry_ms

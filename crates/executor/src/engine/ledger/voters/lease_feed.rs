@@ -8,6 +8,9 @@ use leasehold_protocol::{Height, LeaseId, NodeIndex, Time};
 
 use crate::engine::ledger::timers::{FEED_TIMEOUT, MAX_FEED_TIMEOUT, MAX_PATH_DELAY};
 
+/// Under random delays, some status overtakes every source before its first block arrives.
+const MAX_SOURCE_CHANGES: u32 = 3;
+
 pub(super) struct LeaseFeed {
     pub lease: LeaseId,
     /// The last block that was received.
@@ -18,6 +21,10 @@ pub(super) struct LeaseFeed {
     first_request_id: RequestId,
     /// The last arrival of a block from the source, or the last change of the source.
     pub progress_time: Time,
+    /// The changes of the source since the last block, while later blocks were known to exist.
+    source_change_count: u32,
+    /// Until then or the next block, nothing but its end replaces the source's connection.
+    pub hold_until: Time,
     /// The last arrival of a block after `get_deadline`.
     late_block_time: Option<Time>,
     /// The request that asks whether the lease is live, after a voter refused the feed.
@@ -35,6 +42,8 @@ impl LeaseFeed {
             source: None,
             first_request_id,
             progress_time: now,
+            source_change_count: 0,
+            hold_until: Time::ZERO,
             late_block_time: None,
             query_id: None,
             block_gaps: [BLOCK_TIME; 3],
@@ -59,9 +68,20 @@ impl LeaseFeed {
         if source.1 < self.first_request_id || height != self.height + 1 {
             return false;
         }
-        self.height = height;
+        (self.height, self.source_change_count, self.hold_until) = (height, 0, Time::ZERO);
         self.block_gaps[height.0 as usize % 3] = now - std::mem::replace(&mut self.block_time, now);
         true
+    }
+
+    /// Every `MAX_SOURCE_CHANGES`th source in a row gets the longest round trip, if `can_wait`.
+    pub fn record_source_change(&mut self, known_height: Height, can_wait: bool, now: Time) {
+        self.hold_until = Time::ZERO;
+        if known_height > self.height + 1 {
+            self.source_change_count += 1;
+            if can_wait && self.source_change_count.is_multiple_of(MAX_SOURCE_CHANGES) {
+                self.hold_until = now + 2 * MAX_PATH_DELAY;
+            }
+        }
     }
 
     /// A late block counts for as long as the measurement of a longer round trip can take.

@@ -149,11 +149,11 @@ impl Links {
     }
 
     /// `last_round_trip` is that of the transfers. A link's own is a minimum, which misses a path
-    /// that has become longer.
+    /// that has become longer. `datagram_round_trip` is known without any connection.
     pub fn poll_probe(
         &mut self,
         node: NodeIndex,
-        last_round_trip: Duration,
+        (last_round_trip, datagram_round_trip): (Duration, Duration),
         now: Time,
     ) -> ProbeStep {
         let link = &mut self.links[usize::from(node)];
@@ -170,6 +170,9 @@ impl Links {
             (None, Some(round_trip)) => (round_trip.max(last_round_trip) * CONNECT_ROUND_TRIPS)
                 .clamp(LINK_TIMEOUT, LINK_TIMEOUT * (1 << MAX_CONNECT_DOUBLINGS) + round_trip),
         };
+        // An answer may wait for one round trip behind a retransmission.
+        let round_trip_count = if link.nonce.is_some() { 2 } else { CONNECT_ROUND_TRIPS };
+        let timeout = timeout.max(datagram_round_trip * round_trip_count);
         if now < self.grace_until.max(pending_since + timeout) {
             return ProbeStep::Wait;
         }

@@ -24,7 +24,7 @@ use links::{Links, ProbeStep};
 use tcp_probes::TcpProbes;
 use transfers::Transfers;
 
-use super::timers::{FEED_RETRY_DELAY, LIVE_PROBE_PERIOD, PROBE_PERIOD};
+use super::timers::{FEED_RETRY_DELAY, FEED_TIMEOUT, LIVE_PROBE_PERIOD, PROBE_PERIOD};
 use super::uplink::{Arrival, EncodedCommit, UploadClass, UploadPriority};
 use crate::engine::LedgerAction;
 
@@ -43,6 +43,9 @@ pub(in crate::engine) struct Voters {
     has_lost_echo: bool,
     /// The greatest known height when the feed last resumed on a new source after missing several blocks.
     route_height: Height,
+    /// The round trip that datagrams have measured, and the one that their silence suggests.
+    datagram_round_trip: Duration,
+    suspected_round_trip: Duration,
     probe_at: Time,
     tcp_probes: TcpProbes,
     last_request_id: RequestId,
@@ -62,6 +65,8 @@ impl Voters {
             is_renewal_late: false,
             has_lost_echo: false,
             route_height: Height::ZERO,
+            datagram_round_trip: Duration::ZERO,
+            suspected_round_trip: Duration::ZERO,
             probe_at: Time::ZERO,
             tcp_probes: TcpProbes::default(),
             last_request_id: 0,
@@ -261,7 +266,8 @@ impl Voters {
             if self.awaits_delayed_feed(node, now) {
                 continue;
             }
-            match self.links.poll_probe(node, self.transfers.uplink.get_round_trip(), now) {
+            let round_trips = (self.transfers.uplink.get_round_trip(), self.datagram_round_trip);
+            match self.links.poll_probe(node, round_trips, now) {
                 ProbeStep::Wait => {}
                 ProbeStep::RequestStatus => self.request_status(node, now),
                 ProbeStep::Connect => self.replace_link(node, now),
@@ -279,8 +285,9 @@ impl Voters {
     /// The voter's host may have dropped packets during its pause, and TCP repeats them only after a
     /// backoff that can outlast the time for which the voter runs. A transfer has its own timeout.
     pub fn handle_resumed_voter(&mut self, node: NodeIndex, now: Time) {
-        let has_transfer = self.find_source() == Some(node) && self.transfers.has_bulk_data();
-        if self.links[node].is_unanswered() && !has_transfer {
+        let is_kept = self.find_source() == Some(node)
+            && (self.transfers.has_bulk_data() || now < self.get_hold_time());
+        if self.links[node].is_unanswered() && !is_kept {
             self.replace_link(node, now);
         }
     }
@@ -297,9 +304,17 @@ impl Voters {
         self.send_request(node, LedgerRequest::Status { id });
     }
 
-    pub fn handle_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) {
+    /// Returns whether the node is a new route. On a long path, a feed without a source cannot wait
+    /// for the status.
+    pub fn handle_connected(&mut self, node: NodeIndex, nonce: [u8; 16], now: Time) -> bool {
         self.links.record_connection(node, nonce);
         self.request_status(node, now);
+        let is_route = self.datagram_round_trip > FEED_TIMEOUT
+            && self.feed.as_ref().is_some_and(|feed| feed.source.is_none());
+        if is_route {
+            self.follow_voter(node, now);
+        }
+        is_route
     }
 
     pub fn handle_disconnected(&mut self, node: NodeIndex) {
@@ -317,6 +332,10 @@ impl Voters {
 
     pub fn set_renewal_late(&mut self, is_late: bool) {
         self.is_renewal_late = is_late;
+    }
+
+    pub fn set_datagram_round_trips(&mut self, measured: Duration, suspected: Duration) {
+        (self.datagram_round_trip, self.suspected_round_trip) = (measured, suspected);
     }
 
     pub fn set_renewal_overdue(&mut self, is_overdue: bool) {

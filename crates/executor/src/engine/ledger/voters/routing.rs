@@ -18,7 +18,9 @@ impl Voters {
         if is_slow {
             self.avoid_voter(node, now);
         }
-        if self.find_source() != Some(node) && self.has_better_upload_route(node, now) {
+        if self.find_source() != Some(node)
+            && (now < self.get_hold_time() || self.has_better_upload_route(node, now))
+        {
             return false;
         }
         let link = self.links[node];
@@ -62,7 +64,7 @@ impl Voters {
         let Some(source) = self.find_live_source(now) else {
             let is_rerouting =
                 feed.source.is_none() && self.links.iter().any(|link| now < link.upload_retry_at);
-            return status.height > feed.height
+            return (status.height > feed.height && !self.awaits_stalled_source(now))
                 || (is_rerouting && is_current && status.leader.is_some());
         };
         if !is_current || status.leader.is_none() {
@@ -119,6 +121,9 @@ impl Voters {
             None => {}
         }
         (feed.source, feed.progress_time) = (Some((node, id)), now);
+        // Only datagrams keep the lease for that long.
+        let can_wait = !self.datagram_round_trip.is_zero();
+        feed.record_source_change(self.links.known_height, can_wait, now);
         self.links[node].follow_time = Some(now);
         let digest = SignaturePurpose::Connection.compute_digest(&nonce);
         let proof = Bytes::copy_from_slice(&self.key.sign_digest(&digest));

@@ -1,5 +1,7 @@
 //! The bulk data on the connection to the feed's source: commits that leave, and grants that arrive.
 
+use std::time::Duration;
+
 use leasehold_protocol::wire::{LedgerRequest, RequestId};
 use leasehold_protocol::{Height, Time};
 
@@ -31,9 +33,10 @@ impl Transfers {
         self.uplink.reset(now);
     }
 
-    /// Returns when the connection should be replaced.
-    pub(super) fn get_deadline(&self) -> Time {
-        self.loader.get_deadline().min(self.uplink.get_deadline())
+    /// Returns when the connection should be replaced. Downloads are too rare to measure a path that
+    /// has become longer, so they also get `round_trip`.
+    pub(super) fn get_deadline(&self, round_trip: Duration) -> Time {
+        (self.loader.get_deadline() + round_trip).min(self.uplink.get_deadline())
     }
 
     /// Whether a slow or lossy link can delay a request or its answer for long.
