@@ -88,6 +88,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     }
     let heading = "the host list changes the chain's principals only through these commands:";
     print_principal_commands(heading, &deployment.principal_changes.edits);
+    crate::standard_output::check_output()?;
     deployment.principal_changes.record(directory)
 }
 

@@ -33,6 +33,12 @@ fn accepts_a_revert_after_all_executors_have_lost_the_ledger() {
     run_simulation(50004507, &RunOptions::default());
 }
 
+/// Bug 382.
+#[test]
+fn records_every_committed_entry_across_a_failover() {
+    run_simulation(50005398, &RunOptions::default());
+}
+
 #[test]
 fn repeats_a_run_exactly() {
     let options = RunOptions::default();
