@@ -9,7 +9,7 @@ use std::time::Instant;
 use std::{fs, io};
 
 use leasehold_protocol::wire::{ChunkSource, ChunkUpload};
-use leasehold_protocol::{ChainId, DelegationNumber};
+use leasehold_protocol::{ChainId, DelegationNumber, Height};
 
 use super::Recordings;
 use super::catalog::Recording;
@@ -148,6 +148,8 @@ impl<'a> ChunkWriter<'a> {
 struct Source {
     path: PathBuf,
     store: Store,
+    /// That of its last block.
+    height: Height,
     /// The first origin whose row, and whose chunks, are not copied yet. `None` after the last.
     next_row: Option<u64>,
     next_chunks: Option<u64>,
@@ -159,15 +161,27 @@ impl Source {
         let open_store = || {
             let store = Store::open_corrupt(&path)?;
             // Those of an earlier chain may have transactions that a restore has lost.
-            match store.take_view().read_header()?.chain_id {
-                stored_id if stored_id == chain_id => Ok(store),
+            let header = store.take_view().read_header()?;
+            match header.chain_id {
+                stored_id if stored_id == chain_id => Ok((store, header.height)),
                 stored_id => Err(io::Error::other(format!("they are of chain {stored_id}"))),
             }
         };
         let store = open_store().inspect_err(|error| {
             tracing::error!(%error, "cannot copy the recordings in {}", path.display());
         });
-        Some(Self { store: store.ok()?, path, next_row: Some(0), next_chunks: Some(0) })
+        let (store, height) = store.ok()?;
+        Some(Self { store, height, path, next_row: Some(0), next_chunks: Some(0) })
+    }
+
+    /// In a store that is older than the retention, a recording that was live may have expired since.
+    /// So only those count that the present store has.
+    fn is_retained(&self, recordings: &Recordings, origin: u64) -> io::Result<bool> {
+        if self.height + recordings.settings.retained_blocks >= recordings.get_height() {
+            return Ok(true);
+        }
+        let row = recordings.read_view(|view| view.find_recording(DelegationNumber(origin)));
+        row.map(|row| row.is_some()).map_err(io::Error::other)
     }
 
     fn copy_rows(&mut self, recordings: &Recordings) -> io::Result<()> {
@@ -177,7 +191,11 @@ impl Source {
         let rows = rows.map(|row| row.map(|(origin, row)| (DelegationNumber(origin), row)));
         let rows = rows.collect::<io::Result<Vec<_>>>()?;
         let next_row = rows.last().and_then(|(origin, _)| origin.0.checked_add(1));
-        recordings.apply_change(StoreChange::Catalog(rows)).map_err(io::Error::other)?;
+        let mut retained = Vec::new();
+        for row in rows {
+            retained.extend(self.is_retained(recordings, row.0.0)?.then_some(row));
+        }
+        recordings.apply_change(StoreChange::Catalog(retained)).map_err(io::Error::other)?;
         self.next_row = next_row;
         Ok(())
     }
@@ -189,7 +207,9 @@ impl Source {
         for row in iterate_recordings(&view, first_origin).take(RECORDINGS_PER_STEP) {
             let row = row?;
             next_origin = row.0.checked_add(1);
-            writer.copy_recording(&view, row)?;
+            if self.is_retained(recordings, row.0)? {
+                writer.copy_recording(&view, row)?;
+            }
             if writer.byte_counts.0 >= BYTES_PER_STEP {
                 break;
             }

@@ -32,7 +32,7 @@ impl ArchiveDiscovery {
 
     /// Asks the voters in turn while no archive takes the chunks. Ends with the event loop.
     pub async fn run_discovery(mut self) -> io::Result<()> {
-        // They have the index of an archive that has another address in the configuration.
+        // They have the index and the host of a known archive, whose configured port counts.
         let mut aliases = BTreeSet::new();
         for (index, voter) in (0..).zip(self.voters.clone()).cycle() {
             self.context.outage.notified().await;
@@ -44,7 +44,7 @@ impl ArchiveDiscovery {
                     continue;
                 }
                 match timeout(REQUEST_TIMEOUT, self.fetch_index(&address)).await {
-                    Ok(Ok(index)) if self.archives.iter().any(|known| known.index == index) => {
+                    Ok(Ok(index)) if self.has_archive(index, &address) => {
                         aliases.insert(address);
                     }
                     Ok(Ok(index)) => self.add_archive(ReplicaAddress { index, address }).await?,
@@ -54,6 +54,12 @@ impl ArchiveDiscovery {
             sleep(REQUEST_INTERVAL).await;
         }
         Ok(())
+    }
+
+    fn has_archive(&self, index: NodeIndex, address: &str) -> bool {
+        let get_host = |address: &str| address.rsplit_once(':').map(|parts| parts.0.to_owned());
+        let mut archives = self.archives.iter();
+        archives.any(|known| known.index == index && get_host(&known.address) == get_host(address))
     }
 
     async fn add_archive(&mut self, archive: ReplicaAddress) -> io::Result<()> {
