@@ -18,8 +18,11 @@ await runCase({ timeoutMs: 200_000, ignoresRejections: true }, async () => {
   const playMatch = async (_, number) => {
     const name = `old-${number}`;
     const game = await client.delegate(name, { keys: [name], record: true });
-    for (let index = 1; index < TRANSACTION_COUNT; index++)
-      await game.apply(new Transaction().put(name, randomBytes(VALUE_BYTES)));
+    for (let index = 1; index < TRANSACTION_COUNT; index++) {
+      const applied = await game.apply(new Transaction().put(name, randomBytes(VALUE_BYTES)));
+      // Keeps the uncommitted transactions below the handle's `buffer_bytes`.
+      if (index % 20 === 0) await applied.committed;
+    }
     await game.finish(new Transaction().put(name, "ended"));
     await readFrames(client, name);
   };

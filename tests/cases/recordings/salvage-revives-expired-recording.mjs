@@ -53,7 +53,7 @@ await runCase({ timeoutMs: 150_000, ignoresRejections: true }, async () => {
   if (peer) await cluster.stopNode(peer);
   const { frames, result } = await readFrames(client, "match");
   return {
-    hasPassed: result.startsWith("not_found"),
+    hasPassed: frames.length === 0 && result.startsWith("not_found"),
     message: `the expired recording has ${frames.length} of ${frameCount} frames: ${result}`,
   };
 });

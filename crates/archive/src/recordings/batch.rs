@@ -129,7 +129,9 @@ impl<'a> Batch<'a> {
     ) -> io::Result<bool> {
         let ChunkUpload { source, chunk, .. } = upload;
         let (id, mut is_confirmed) = ((source.origin, source.delegation), false);
-        self.update_recording((source.origin, Some(source.owner)), |batch, recording| {
+        // A copy follows its catalog, so a missing recording has expired.
+        let owner = (!is_copy).then_some(source.owner);
+        self.update_recording((source.origin, owner), |batch, recording| {
             let min_index = recording.min_index;
             let segment = recording.borrow_segment(source.delegation);
             segment.record_upload(upload, is_copy, arrival_ms);

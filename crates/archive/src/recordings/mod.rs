@@ -16,6 +16,7 @@ mod repairs;
 mod restore;
 mod salvage;
 mod store;
+mod tables;
 #[cfg(test)]
 mod tests;
 mod writer;

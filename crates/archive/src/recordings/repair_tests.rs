@@ -295,6 +295,55 @@ fn a_damaged_journal_is_reported_and_costs_only_its_damaged_batch() {
 }
 
 #[test]
+fn a_table_with_corrupt_metadata_loses_no_recording() {
+    for distance in [1, 200, 500] {
+        let mut cluster = Cluster::start(1, |_| {});
+        let origins = [b'a', b'b', b'c'].map(|byte| cluster.play_match(&[0], &[byte; 5000]));
+        cluster.send_blocks(0, 0, usize::MAX);
+        cluster.get_node(0).recordings.lock_store().get().write_table();
+        cluster.stop_node(0);
+        let directory = cluster.get_path(0).join("recordings");
+        fs::write(directory.join("0.jnl"), "").unwrap();
+        let mut tables = fs::read_dir(directory.join("keyspaces/1/tables")).unwrap();
+        let path = tables.next().unwrap().unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().rev().skip(distance).take(40).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+        cluster.start_node(0);
+        cluster.repair_node(0);
+        assert!(origins.iter().all(|&origin| cluster.get_node(0).has_match(origin)), "{distance}");
+        assert!(cluster.get_path(0).join("recordings.salvaged").exists());
+    }
+}
+
+#[test]
+fn a_second_repair_revives_no_expired_recording() {
+    let mut cluster = Cluster::start(1, |settings| settings.retained_blocks = 20);
+    let repair_store = |cluster: &mut Cluster| {
+        cluster.send_blocks(0, 0, usize::MAX);
+        cluster.get_node(0).recordings.replace_store(&io::Error::other("injected")).unwrap();
+        cluster.repair_node(0);
+    };
+    let ended_origin = cluster.play_match(&[0], b"");
+    let assignments = [(); 2].map(|()| cluster.start_match());
+    for assignment in assignments {
+        cluster.get_node(0).store_uploads(create_match_chunks(assignment.origin, b""));
+        cluster.run_block(|ledger| ledger.commit_value(assignment, "1", None));
+    }
+    repair_store(&mut cluster);
+    cluster.run_block(|ledger| ledger.commit_value(assignments[0], "2", create_finish("")));
+    cluster.advance_blocks(25);
+    cluster.send_blocks(0, 0, usize::MAX);
+    cluster.ledger.skip_blocks(2 * RESUMABLE_BLOCKS);
+    repair_store(&mut cluster);
+    let node = cluster.get_node(0);
+    for origin in [ended_origin, assignments[0].origin] {
+        assert_eq!(node.recordings.read_view(|view| view.find_recording(origin)).unwrap(), None);
+    }
+    assert!(node.has_match(assignments[1].origin));
+}
+
+#[test]
 fn a_short_journal_is_corrupt_only_if_it_lacks_a_synced_batch() {
     for is_synced in [false, true] {
         let mut cluster = Cluster::start(1, |_| {});

@@ -167,35 +167,32 @@ impl Source {
                 stored_id => Err(io::Error::other(format!("they are of chain {stored_id}"))),
             }
         };
-        let store = open_store().inspect_err(|error| {
+        let result = open_store().inspect_err(|error| {
             tracing::error!(%error, "cannot copy the recordings in {}", path.display());
         });
-        let (store, height) = store.ok()?;
+        let (store, height) = result.ok()?;
         Some(Self { store, height, path, next_row: Some(0), next_chunks: Some(0) })
     }
 
-    /// In a store that is older than the retention, a recording that was live may have expired since.
-    /// So only those count that the present store has.
-    fn is_retained(&self, recordings: &Recordings, origin: u64) -> io::Result<bool> {
-        if self.height + recordings.settings.retained_blocks >= recordings.get_height() {
-            return Ok(true);
-        }
-        let row = recordings.read_view(|view| view.find_recording(DelegationNumber(origin)));
-        row.map(|row| row.is_some()).map_err(io::Error::other)
-    }
-
-    fn copy_rows(&mut self, recordings: &Recordings) -> io::Result<()> {
+    /// `expiry_height` is that of `Salvage`.
+    fn copy_rows(&mut self, recordings: &Recordings, expiry_height: Height) -> io::Result<()> {
         let Some(first_origin) = self.next_row else { return Ok(()) };
         let view = self.store.take_view();
         let rows = iterate_recordings(&view, first_origin).take(RECORDINGS_PER_STEP);
         let rows = rows.map(|row| row.map(|(origin, row)| (DelegationNumber(origin), row)));
         let rows = rows.collect::<io::Result<Vec<_>>>()?;
         let next_row = rows.last().and_then(|(origin, _)| origin.0.checked_add(1));
-        let mut retained = Vec::new();
-        for row in rows {
-            retained.extend(self.is_retained(recordings, row.0.0)?.then_some(row));
-        }
+        let (outdated, retained): (Vec<_>, _) = rows.into_iter().partition(|(_, row)| {
+            // A live one may have ended in the next block. A restore skips heights, but no time.
+            let height = row.end_height.unwrap_or(self.height);
+            height.get_generation() == expiry_height.get_generation()
+                && height < expiry_height.saturating_sub(recordings.settings.retained_blocks)
+        });
         recordings.apply_change(StoreChange::Catalog(retained)).map_err(io::Error::other)?;
+        if !outdated.is_empty() {
+            let change = StoreChange::OutdatedCatalog(outdated);
+            recordings.apply_change(change).map_err(io::Error::other)?;
+        }
         self.next_row = next_row;
         Ok(())
     }
@@ -207,9 +204,7 @@ impl Source {
         for row in iterate_recordings(&view, first_origin).take(RECORDINGS_PER_STEP) {
             let row = row?;
             next_origin = row.0.checked_add(1);
-            if self.is_retained(recordings, row.0)? {
-                writer.copy_recording(&view, row)?;
-            }
+            writer.copy_recording(&view, row)?;
             if writer.byte_counts.0 >= BYTES_PER_STEP {
                 break;
             }
@@ -222,7 +217,10 @@ impl Source {
 
 /// The copy of the stores that were replaced when it started.
 pub struct Salvage {
+    /// By ascending height.
     sources: Vec<Source>,
+    /// The last height at which one of this archive's stores has expired recordings.
+    expiry_height: Height,
     /// That of `Repairs` at its start.
     pub replacement_count: u64,
 }
@@ -238,7 +236,11 @@ impl Salvage {
         if (replacement_count > 0 || !sources.is_empty()) && salvaged_path.try_exists()? {
             sources.splice(..0, open_source(salvaged_path));
         }
-        Ok(Self { sources, replacement_count })
+        sources.sort_by_key(|source| source.height);
+        let header = recordings.read_view(|view| view.read_header()).map_err(io::Error::other)?;
+        let own_height = header.skipped_heights.map_or(header.height, |skipped| skipped.0);
+        let expiry_height = sources.last().map_or(own_height, |last| last.height.max(own_height));
+        Ok(Self { sources, expiry_height, replacement_count })
     }
 
     pub fn has_copied_catalog(&self) -> bool {
@@ -265,8 +267,9 @@ impl Salvage {
 
     /// Returns whether the copy has ended.
     pub fn run_step(&mut self, recordings: &Recordings) -> io::Result<bool> {
-        if let Some(source) = self.sources.iter_mut().find(|source| source.next_row.is_some()) {
-            return source.copy_rows(recordings).map(|()| false);
+        // The latest catalog comes first, because it determines which outdated rows have expired.
+        if let Some(source) = self.sources.iter_mut().rfind(|source| source.next_row.is_some()) {
+            return source.copy_rows(recordings, self.expiry_height).map(|()| false);
         }
         if let Some(source) = self.sources.iter_mut().find(|source| source.next_chunks.is_some()) {
             return source.copy_chunks(recordings).map(|()| false);

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::Recording;
 use super::journal::{SyncedPosition, remove_damaged_batches, verify_journals};
+use super::tables::rebuild_damaged_tables;
 use crate::database::{Database, Layout};
 use crate::files::{
     check_format_version, create_corruption_error, decode_stored, remove_directory, sync_directory,
@@ -151,6 +152,7 @@ impl Store {
     /// Its rows may name chunks that it lacks.
     pub fn open_corrupt(directory: &Path) -> io::Result<Self> {
         remove_damaged_batches(directory)?;
+        rebuild_damaged_tables(directory)?;
         Self::open_unverified(directory)
     }
 

@@ -39,6 +39,8 @@ pub enum StoreChange {
     Uploads { uploads: Vec<ChunkUpload>, is_copy: bool, arrival_time: Instant },
     /// A part of a peer's catalog.
     Catalog(Vec<(DelegationNumber, Recording)>),
+    /// Rows that may have expired since they were written. Only existing recordings take them.
+    OutdatedCatalog(Vec<(DelegationNumber, Recording)>),
     /// The peers' catalogs have made up for these `Header::skipped_heights`.
     CatalogEnd((Height, Height)),
     /// Replaces the store if a read has found it corrupt.
@@ -125,6 +127,14 @@ impl Writer {
                             recording.merge_peer(other);
                             self.unconfirmed
                                 .extend(recording.end_height.is_none().then_some(origin));
+                            Ok(())
+                        })?;
+                    }
+                }
+                StoreChange::OutdatedCatalog(entries) => {
+                    for (origin, other) in entries {
+                        batch.update_recording((origin, None), |_, recording| {
+                            recording.merge_peer(other);
                             Ok(())
                         })?;
                     }
