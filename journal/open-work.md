@@ -22,7 +22,7 @@ What is known to be wrong, weak or untested. Delete an item with its fix. The RE
 
 ## Upgrades
 
-- `scenarios/upgrade.toml` has run once at full size: no tick was lost, the longest pause was 0.19 s, and the lag 1.04 times the usual. Matches without a standby ran only at a small scale, and paused for 0.13 s. The installed client of the tests is the Rust SDK.
+- `scenarios/upgrade.toml` has run once at full size: no tick was lost, the longest pause was 0.19 s, and the lag 1.04 times the usual. Matches without a standby ran only at a small scale, and paused for 0.13 s. The installed clients of the tests are 0.2.0's Rust and TypeScript SDKs and its sink.
 - A server does not keep a connection's negotiated version, since there is only one. `tests/upgrade/add_next_version.py` shows how the next release does.
 - The replay fixture of 0.1.0 detects the loss of 42 of its 59 rules. Among the others are `bundles_commits`, `queues_final_credits`, `meters_rewritten_pages` and `limits_copied_pages`.
 
@@ -52,9 +52,8 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - The sink starts an interrupted first load again. It has no client certificates and no TLS 1.2.
 - `bench` does not compare a locked record's settled value with a checkpoint. The simulator and the economy's totals do.
 - `--faults` cannot name an archive, so a distributed run excludes no feed lag.
-- Only the leader sends its log. One that has lost its disk sends a snapshot to an archive that is behind, although other voters have the entries. If no other archive has those blocks, that is a `gap`.
-- An archive with a hole replaces its whole history, and so does one that finds a corrupt block when it expires. Without a peer, the old files stay in `history.replaced`, which nothing reads.
-- An only archive whose last segment is corrupt at its start replaces its history, unless its own log still has those blocks.
+- An archive with a hole, or with a corrupt index, replaces its whole history. Without a peer, the old files stay in `history.replaced`, which nothing reads.
+- A history that an archive of 0.2.0 restarts is not recorded on the voters (bug 399).
 - Only reads find corruption in the history and the blocks. Nothing scrubs them.
 - With 33 retained changes for each key, a consumer without a height gets 49,000 records a second, and so misses the sink's 100,000.
 - Blocks are not copied, so an archive that lost its disk has backups only from then on.
@@ -81,6 +80,13 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
+- Before `d9e94d62`, simulator seed 1109 failed `check_partner_removal` when both leases expired in one block.
+- Replacing the only archive in one edit of the host list may make the old one, while it still runs, set its history aside.
+- A slot that was reset before the finalization of version 7 has no protection from bug 500 afterwards.
+- An archive that returns over 24 hours after a restore drops the recordings that were live at the backup. An only archive that has missed a match's end can end a complete recording with `gap`.
+- In Rust, the events that `receive_events` has returned before `acknowledge_rollback` keep their lost state (bug 592).
+- `.transfer(..).transaction(..)` discards the transfer, and an expired renewal of a public certificate replaces a valid one.
+- `init` withdraws no key of a removed node whose directory is already gone (bug 490).
 - The independent check saw one disconnect that took 15.7 s, after a failover for silent writers.
 - Simulator seeds 36000053 (P5) and 36000989 (P6) were recorded as failing on `b093a7d0`. Both pass there, also with the checks of `94f57521`, so they cannot be traced.
 - A voter that is cut off between its first poll answers and its first term equals an empty disk (bug 164).
@@ -119,6 +125,9 @@ Read or seen once, without a case.
 - A client that alternates between signing keys gets no batches of new delegations.
 
 ## Checks that are weaker than they should be
+- The simulator's `recoveries.rs` takes a recovery's further holders from the ledger's state, so it would not notice bug 432's return. `revokes.rs` accepts a revert amid slow blocks, and requires its recovery only if the match ends resumable.
+- `last_primary_on_the_ledger_recovers_…` returns only one of the two executors, and `repair_tests.rs` handles errors of corruption in every test. Bug 404's case counts only `quota_exceeded`.
+- Bug 511's fix has no deterministic test. The injected bugs `revoke-prevents-recovery` and `revoke-closes-recovery` have not run.
 - The simulator accepts the removal of a standby, and so a later rollback, after a pause of 225 ms of either executor, also if the other one failed first. The guarantees do not state that limit.
 - The independent check restarts its limit on presence after any gap of 1 s between blocks, also excuses a false absence during a move, and runs its players without `autoRevoke`.
 - `bench` has no bound on the duration of a drain that serves its matches. The expected failures of bug 61 in `sim/tests/revokes.rs` ignore violations of other promises.
