@@ -61,6 +61,7 @@ Its numbers describe the commit that it names. The [manual](../docs/README.md) d
 
 - [The lease TTL: 10, 15 or 25 blocks](lease-ttl.md)
 - [A lease that renews without committing](renewal-and-progress.md)
+- [Renewals as datagrams](datagram-renewals.md)
 - [Bulk state on an executor's link](bulk-state.md)
 - [The ledger's side of standbys and reassignment](groups-and-reassignment.md)
 - [The executor's side of standbys](standby.md)
