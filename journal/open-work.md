@@ -80,6 +80,7 @@ Nodes keep their records in [the store](record-store.md#nodes-on-the-store). The
 - Of several renewals during one outage, only the first and the last token are kept.
 Read or seen once, without a case.
 
+- `find_unchanged_successor` ignores a recovery, so `resume --program` may time out after one.
 - Before `d9e94d62`, simulator seed 1109 failed `check_partner_removal` when both leases expired in one block.
 - Replacing the only archive in one edit of the host list may make the old one, while it still runs, set its history aside.
 - A slot that was reset before the finalization of version 7 has no protection from bug 500 afterwards.
@@ -127,6 +128,7 @@ Read or seen once, without a case.
 ## Checks that are weaker than they should be
 - The simulator's `recoveries.rs` takes a recovery's further holders from the ledger's state, so it would not notice bug 432's return. `revokes.rs` accepts a revert amid slow blocks, and requires its recovery only if the match ends resumable.
 - `last_primary_on_the_ledger_recovers_…` returns only one of the two executors, and `repair_tests.rs` handles errors of corruption in every test. Bug 404's case counts only `quota_exceeded`.
+- `check_hand_backs` accepts any successor or abandonment after a revert amid slow blocks, and `check_decline` skips a later holder. `random_history.rs` takes `is_recoverable` from the ledger. The case of bug 61's slowdown accepts recovered reverts, and waits 90 s for them instead of 60.
 - Bug 511's fix has no deterministic test. The injected bugs `revoke-prevents-recovery` and `revoke-closes-recovery` have not run.
 - The simulator accepts the removal of a standby, and so a later rollback, after a pause of 225 ms of either executor, also if the other one failed first. The guarantees do not state that limit.
 - The independent check restarts its limit on presence after any gap of 1 s between blocks, also excuses a false absence during a move, and runs its players without `autoRevoke`.

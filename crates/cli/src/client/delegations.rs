@@ -238,14 +238,16 @@ pub(super) async fn revoke_delegation(context: &Context, argument: NumberArgumen
     print_revoked_delegation(context, argument.number).await
 }
 
-/// Waits until the records are writable. An administrator's request applies to the latest
+/// Waits until the records are writable, and no recovery can change them. An administrator's request applies to the latest
 /// delegation with this one's name.
 async fn print_revoked_delegation(context: &Context, number: DelegationNumber) -> Result {
     let number = (find_latest_delegation(context, number).await)
         // A successor that another process of the owner has resumed since is not waited for.
         .filter(|latest| latest.revoke_height.is_some() || latest.end.is_some())
         .map_or(number, |latest| latest.assignment.number);
-    let has_ended = |delegation: &Delegation| delegation.state != DelegationState::Active;
+    let has_ended = |delegation: &Delegation| {
+        delegation.state != DelegationState::Active && !delegation.recoverable
+    };
     print_result_when(context, number, has_ended).await
 }
 

@@ -323,9 +323,32 @@ impl Delegation {
 
     /// Revokes the delegation if it is active, and abandons it.
     pub async fn close(&self) -> Result<()> {
-        let has_revoked = self.revoke_delegation().await?;
+        let mut revoke = std::pin::pin!(self.revoke_delegation());
+        let mut closing = Some(Box::pin(self.close_recovery()));
+        let has_revoked = std::future::poll_fn(|context| {
+            closing.take_if(|closing| closing.as_mut().poll(context).is_ready());
+            revoke.as_mut().poll(context)
+        })
+        .await?;
+        drop(closing);
         let result = self.get_client().close(self.get_number()).await;
         if has_revoked { result.map_err(Error::into_interrupted) } else { result }
+    }
+
+    /// A revoke waits for the decision of a recovery, which this forces.
+    async fn close_recovery(&self) -> Result<()> {
+        let client = self.get_client();
+        let mut height = client.get_height().await?;
+        loop {
+            height = super::unopened::wait_for_next_block(client, height).await?;
+            let info = client.get_delegation(self.get_number()).await?;
+            let continuation = info.end.map(|end| end.continuation);
+            if info.revoke_height.is_some()
+                && matches!(continuation, Some(leasehold_protocol::Continuation::Recoverable))
+            {
+                return client.close(info.assignment.number).await;
+            }
+        }
     }
 
     /// For the C ABI, just after it has dropped the future of a revoke or a resume that timed out.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use leasehold_protocol::{Consistency, Query};
+use leasehold_protocol::{Consistency, Height, Query};
 
 use crate::{Client, Error, ReadOptions};
 
@@ -33,8 +33,13 @@ pub(super) async fn abandon_unopened(client: &Client, name: &str) -> Option<Erro
         } else if info.end.is_some() || info.committed_sequence.0 > 0 || height >= last_height {
             return None;
         }
-        let consistency = Consistency::MinHeight(height + 1);
-        let options = ReadOptions { consistency, ..ReadOptions::default() };
-        height = client.query(Query::Parameters, options).await.ok()?.0;
+        height = wait_for_next_block(&client, height).await.ok()?;
     }
+}
+
+/// Returns a height above `height`.
+pub(super) async fn wait_for_next_block(client: &Client, height: Height) -> Result<Height, Error> {
+    let consistency = Consistency::MinHeight(height + 1);
+    let options = ReadOptions { consistency, ..ReadOptions::default() };
+    Ok(client.query(Query::Parameters, options).await?.0)
 }
