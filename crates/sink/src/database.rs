@@ -192,14 +192,16 @@ mod tests {
     fn requires_tls_by_default_unless_the_host_is_local() {
         let get_mode =
             |url| Database::from_url(url, None).map(|parsed| parsed.config.get_ssl_mode());
-        for url in ["postgres://localhost/a", "postgres://[::1]/a", "postgres://%2Frun/a"] {
+        for url in ["postgres://localhost/a", "postgres://[::1]/a"] {
             assert_eq!(get_mode(url).unwrap(), SslMode::Prefer, "{url}");
         }
         for url in ["postgres://db.example/a", "postgres://localhost/a?hostaddr=192.0.2.1"] {
             // A system without certificate authorities refuses the URL.
             assert_ne!(get_mode(url).ok(), Some(SslMode::Prefer), "{url}");
         }
-        assert_eq!(get_mode("postgres://db.example/a?sslmode=disable").unwrap(), SslMode::Disable);
+        for url in ["postgres://db.example/a?sslmode=disable", "postgres://%2Frun/a"] {
+            assert_eq!(get_mode(url).unwrap(), SslMode::Disable, "{url}");
+        }
     }
 
     #[test]
