@@ -23,6 +23,11 @@ function ignoreQuotaError(error) {
   if (error.code !== "quota_exceeded") throw error;
 }
 
+/** The ledger answers `overloaded` if only allowances keep a write from fitting. */
+function ignoreCapacityError(error) {
+  if (error.code !== "overloaded" || !error.message.includes("allowances")) ignoreQuotaError(error);
+}
+
 await runCase({ ignoresRejections: true }, async () => {
   const cluster = await Cluster.create({ executorCount: 2, genesis: {} });
   const links = await Promise.all(cluster.executors.map((it) => addLedgerProxies(it)));
@@ -64,7 +69,7 @@ await runCase({ ignoresRejections: true }, async () => {
 
   let writeCount = 0;
   const fillQuota = async () => {
-    while (await client.write(createGrowth(`direct-${writeCount++}`)).catch(ignoreQuotaError));
+    while (await client.write(createGrowth(`direct-${writeCount++}`)).catch(ignoreCapacityError));
   };
   await Promise.all(Array.from({ length: 8 }, fillQuota));
   for (const link of links) link.upBytesPerS = Infinity;
