@@ -2,11 +2,16 @@
 //!
 //! A list of statuses has `None` for each node that has not answered.
 
-use leasehold_protocol::limits::VOTER_COUNT;
+use std::time::Duration;
+
+use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{Agreement, NodeRole, NodeStatus};
 
 /// A node that is further behind does not count as current.
 const MAX_LAG_BLOCKS: u64 = 3;
+/// `can_stop_archive` says nothing about recordings that are younger: the other archive may lag
+/// behind, and the gaps of its last blocks do not count yet.
+pub const MAX_RECORDING_LAG: Duration = BLOCK_TIME.saturating_mul(2 * MAX_LAG_BLOCKS as u32 + 2);
 
 /// Returns which voters have the leader's state and have synced its log. `statuses` begins with
 /// those of the voters. None is current during a dispute, when any restart may remove a digest that

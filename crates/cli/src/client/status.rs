@@ -13,7 +13,7 @@ use leasehold_protocol::limits::{BLOCK_TIME, VOTER_COUNT};
 use leasehold_protocol::{
     Agreement, Answer, Consistency, Height, NodeIndex, NodeRole, NodeStatus, Query,
 };
-use leasehold_rpc::{can_stop_archive, can_stop_voter};
+use leasehold_rpc::{MAX_RECORDING_LAG, can_stop_archive, can_stop_voter};
 use serde::Serialize;
 
 use super::Context;
@@ -83,6 +83,7 @@ pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -
         None => context.timeout.min(FIRST_ANSWER_TIMEOUT),
     };
     loop {
+        let poll_delay = start_time.elapsed();
         let status = match read_cluster_status(context).await {
             Err(Failure(error, _))
                 if error.code == "unavailable" && start_time.elapsed() < retry_duration =>
@@ -103,6 +104,10 @@ pub(super) async fn show_status(context: &Context, arguments: StatusArguments) -
                     return Err(Failure::new("unavailable", message));
                 }
                 tokio::time::sleep(BLOCK_TIME).await;
+            }
+            // Only a later answer covers all that was recorded before this command.
+            Some(name) if poll_delay < MAX_RECORDING_LAG && status.is_redundant_archive(name) => {
+                tokio::time::sleep_until((start_time + MAX_RECORDING_LAG).into()).await;
             }
             _ => return context.output.print_value(&status, format_status),
         }
@@ -276,6 +281,13 @@ impl ClusterStatus {
         let matches = ledgers.chain(executors).chain(relays).filter(|(other, _)| *other == name);
         // `a-1` can name both a host and the first process of host `a`.
         matches.map(|(_, is_safe)| is_safe).chain(self.find_host_safety(name)).min()
+    }
+
+    /// Whether `name` is one of several archives that have answered.
+    fn is_redundant_archive(&self, name: &str) -> bool {
+        let statuses = self.nodes.iter().filter_map(|node| node.status.as_ref());
+        let mut archives = statuses.filter(|status| status.archive.is_some());
+        archives.clone().count() > 1 && archives.any(|status| status.name == name)
     }
 
     /// `executor --per-core` names its processes `HOST-NUMBER`, and they all stop together.
